@@ -34,7 +34,8 @@ final class DebeziumLog {
         }
         lockstep.execute("""
                 CREATE SOURCE %1$s FROM kafka INTO %1$s_a, %1$s_b WITH (bootstrap_servers = '%2$s', format = json, envelope = debezium,
-                    topic = '%1$s.public.a, %1$s.public.b', transaction_topic = '%1$s.transaction', snapshot_delivered = true, nulls_preserved = true)""".formatted(prefix, broker.getAddress()));
+                    topic = '%1$s.public.a, %1$s.public.b', transaction_topic = '%1$s.transaction', snapshot_delivered = true, nulls_preserved = true,
+                    all_changes_delivered = true)""".formatted(prefix, broker.getAddress()));
     }
 
     DebeziumLog setLsn(long newLsn) {

@@ -342,7 +342,7 @@ final class KafkaFormatsIT extends KafkaFixture {
 
     @Test
     void appliesDebeziumEventsWithoutTransactions() throws Exception {
-        createRowSource("single", "envelope = debezium, unknown_fields = ignore");
+        createRowSource("single", "envelope = debezium, unknown_fields = ignore, all_changes_delivered = true");
         for (String event : List.of(
                 "{'op':'c','before':null,'after':{'id':1,'amount':'5.00','note':'long','channel':'web'}}",
                 "{'op':'c','after':{'id':2,'amount':'7.00'}}",
@@ -426,7 +426,8 @@ final class KafkaFormatsIT extends KafkaFixture {
         }
         lockstep.execute("""
                 CREATE SOURCE %1$s FROM kafka INTO %1$s_debits, %1$s_credits, %1$s_typed WITH (%2$s, format = %1$s, envelope = debezium,
-                    topic = '%1$s.public.debits,%1$s.public.credits,%1$s.public.typed', transaction_topic = '%1$s.transaction')""".formatted(format, options));
+                    topic = '%1$s.public.debits,%1$s.public.credits,%1$s.public.typed', transaction_topic = '%1$s.transaction',
+                    all_changes_delivered = true)""".formatted(format, options));
         watchBalance(format, format + "_debits", format + "_credits");
     }
 

@@ -109,7 +109,7 @@ final class KafkaThroughputIT extends KafkaFixture {
                         prefix.split("_")[0],
                         prefix.endsWith("plain")
                                 ? "atomicity = record"
-                                : "envelope = debezium, snapshot_delivered = true, transaction_topic = '%s.transaction'"
+                                : "envelope = debezium, snapshot_delivered = true, all_changes_delivered = true, transaction_topic = '%s.transaction'"
                                         .formatted(prefix)));
         waitUntil(() -> assertThat(lockstep.queryLong("TABLE total")).isGreaterThanOrEqualTo(ROW_COUNT));
         printTime(prefix, startNanos);

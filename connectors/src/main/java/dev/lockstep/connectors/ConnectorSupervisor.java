@@ -117,7 +117,7 @@ public final class ConnectorSupervisor {
             }
         }
         if (catalog.getVersion() != releasedCatalogVersion && ConnectorTable.hasAllTables(catalog)) {
-            SourceState.releaseTables(cluster, catalog);
+            SourceState.releaseTables(cluster);
             releasedCatalogVersion = catalog.getVersion();
         }
         connectors

@@ -39,7 +39,7 @@ final class UnavailableTables {
     }
 
     /**
-     * Returns the step's segments, and one that lists the tables of each mirror that its catalog creates. They are then
+     * Returns the step's segments, and one that lists the tables of each source with a snapshot that its catalog creates. They are then
      * unavailable from the timestamp of CREATE SOURCE on. One shard calls this, before it applies the catalog.
      */
     static List<InputSegment> addNewMirrors(StepInput input, Catalog previous) {
@@ -50,7 +50,7 @@ final class UnavailableTables {
         ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
         ChangeDraft draft = new ChangeDraft(ConnectorTable.UNAVAILABLE_TABLES.getDefinition(catalog), builder);
         for (CatalogConnector source : catalog.getConnectors()) {
-            if (source.isMirror() && source.id() >= previous.getNextId()) {
+            if (startsHidden(source, previous)) {
                 for (int tableId : source.relationIds()) {
                     List<Object> row = List.of(
                             (long) source.id(),
@@ -70,6 +70,13 @@ final class UnavailableTables {
             segments.addFirst(new InputSegment(0, builder.buildChunk(), 0));
         }
         return segments;
+    }
+
+    /** The log of a release before 0.3.0 lacks the option, and replays by that release's rule. */
+    private static boolean startsHidden(CatalogConnector source, Catalog previous) {
+        return source.options().containsKey(CatalogConnector.STARTS_HIDDEN)
+                ? previous.getConnectors().stream().noneMatch(other -> other.id() == source.id())
+                : source.isMirror() && source.id() >= previous.getNextId();
     }
 
     /** Returns operatorErrors together with the errors of the unavailable tables and of their active views. */

@@ -1,16 +1,33 @@
 package dev.lockstep.connectors.kafka;
 
 import dev.lockstep.connectors.kafka.DebeziumEvent.Change;
+import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
+import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
+import dev.lockstep.connectors.kafka.format.DebeziumChange;
+import java.util.Collection;
 import java.util.List;
 
 /**
- * The last applied change of each partition of Debezium's topics, in the order of the upstream's stream: by the commit that precedes its
+ * How far the upstream's stream is applied, which tells repeated records from new ones. It keeps the last commit, and the last change of
+ * each partition in the order of the stream: by the commit that precedes its
  * transaction, and then by its own LSN. That LSN alone gives no order, since a long transaction begins before the short ones that precede it.
  * A repetition of a record without a key can reach another partition, so those count for their topic.
  */
 final class AppliedChanges {
     private static final String COMMIT_PREFIX = "previous commit lsn in ";
     private static final String LSN_PREFIX = "change lsn in ";
+    /** Precedes a partition's name in the position that is the record timestamp of its last change in a stream's first transaction. */
+    private static final String TIME_PREFIX = "first transaction time in ";
+    /** Precedes a topic's name in the position that is the commit LSN of its last truncation. */
+    private static final String TRUNCATION_PREFIX = "truncation lsn in ";
+
+    private static final String COMMIT_LSN_NAME = "commit lsn";
+    /** The highest commit time of the applied transactions. */
+    private static final String COMMIT_TIME_NAME = "commit time";
+    /** The record timestamp at which Debezium has last begun a stream without an earlier position, and that snapshot's transaction. */
+    private static final String START_TIME_NAME = "stream start time";
+
+    private static final String START_TRANSACTION_NAME = "stream start transaction";
 
     private final OpenPositions positions;
 
@@ -18,8 +35,37 @@ final class AppliedChanges {
         this.positions = positions;
     }
 
-    void addChange(PartitionQueue queue, Change change) {
+    long getCommitLsn() {
+        return positions.getPosition(COMMIT_LSN_NAME);
+    }
+
+    long getCommitTimeMillis() {
+        return positions.getPosition(COMMIT_TIME_NAME);
+    }
+
+    boolean hasCommit() {
+        return getCommitTimeMillis() > 0;
+    }
+
+    boolean hasChange(Collection<PartitionQueue> queues) {
+        return queues.stream()
+                .flatMap(queue -> listScopes(queue).stream())
+                .anyMatch(scope -> positions.getPosition(LSN_PREFIX + scope) > 0);
+    }
+
+    void addCommit(Commit commit) {
+        positions.putPosition(COMMIT_LSN_NAME, commit.lsn());
+        positions.raisePosition(COMMIT_TIME_NAME, commit.timeMillis());
+    }
+
+    void addChange(PartitionQueue queue, Change change, Commit commit) {
         raisePosition(getScope(queue, change), change.previousCommitLsn(), change.lsn());
+        if (change.previousCommitLsn() == 0) {
+            positions.putPosition(TIME_PREFIX + formatPartition(queue), change.recordMillis());
+        }
+        if (change.change().operation() == DebeziumChange.Operation.TRUNCATE) {
+            positions.putPosition(TRUNCATION_PREFIX + queue.getTopic(), commit.lsn());
+        }
     }
 
     /** Returns whether change, which is at the head of queue, can be a repetition. */
@@ -27,12 +73,54 @@ final class AppliedChanges {
         return includesPosition(getScope(queue, change), change.previousCommitLsn(), change.lsn());
     }
 
+    /**
+     * Returns whether row, which is at the head of queue, precedes an applied truncation or an applied change of its partition. Every row
+     * that exists after a truncation has a change of its own. A row that follows a later change in its partition is a repetition.
+     */
+    boolean isOutdated(PartitionQueue queue, SnapshotRow row) {
+        String scope = formatPartition(queue);
+        long previousCommitLsn = positions.getPosition(COMMIT_PREFIX + scope);
+        long changeLsn = positions.getPosition(LSN_PREFIX + scope);
+        // A row has the LSN of the last streamed message, and a long transaction that follows it can have lower ones.
+        boolean precedesChange = previousCommitLsn == row.previousCommitLsn()
+                ? changeLsn > row.lsn()
+                        || row.lsn() == previousCommitLsn
+                        || positions.getPosition(TIME_PREFIX + scope) > row.recordMillis()
+                : previousCommitLsn > row.previousCommitLsn();
+        return (changeLsn > 0 && precedesChange)
+                || row.getStreamLsn() < positions.getPosition(TRUNCATION_PREFIX + queue.getTopic());
+    }
+
+    /** Returns whether a change or commit belongs to a stream that a later snapshot has ended. No replay completes its transaction. */
+    boolean isSuperseded(long transactionId, long recordMillis) {
+        return recordMillis < positions.getPosition(START_TIME_NAME)
+                && transactionId != positions.getPosition(START_TRANSACTION_NAME);
+    }
+
     /** Counts the transactions up to commitLsn as applied in queues. */
     void skipChanges(List<PartitionQueue> queues, long commitLsn) {
+        queues.forEach(queue -> listScopes(queue).forEach(scope -> raisePosition(scope, commitLsn, 0)));
+    }
+
+    /** Removes all LSNs, since those of the following records do not continue them. */
+    void clearLsns(Collection<PartitionQueue> queues) {
+        positions.putPosition(COMMIT_LSN_NAME, 0);
         for (PartitionQueue queue : queues) {
-            raisePosition(queue.getTopic(), commitLsn, 0);
-            raisePosition(formatPartition(queue), commitLsn, 0);
+            positions.putPosition(TRUNCATION_PREFIX + queue.getTopic(), 0);
+            for (String scope : listScopes(queue)) {
+                positions.putPosition(COMMIT_PREFIX + scope, 0);
+                positions.putPosition(LSN_PREFIX + scope, 0);
+            }
         }
+    }
+
+    /** Begins a new stream with the snapshot of firstRow, before which Debezium knows no commit. */
+    void startStream(Collection<PartitionQueue> queues, SnapshotRow firstRow) {
+        clearLsns(queues);
+        positions.putPosition(COMMIT_TIME_NAME, 0);
+        positions.putPosition(START_TIME_NAME, firstRow.recordMillis());
+        // A blocking snapshot can interrupt the stream's first transaction, and then has its id.
+        positions.putPosition(START_TRANSACTION_NAME, firstRow.change().transactionId());
     }
 
     private boolean includesPosition(String scope, long previousCommitLsn, long lsn) {
@@ -51,6 +139,10 @@ final class AppliedChanges {
 
     private static String getScope(PartitionQueue queue, Change change) {
         return change.change().recordKey() == null ? queue.getTopic() : formatPartition(queue);
+    }
+
+    private static List<String> listScopes(PartitionQueue queue) {
+        return List.of(queue.getTopic(), formatPartition(queue));
     }
 
     private static String formatPartition(PartitionQueue queue) {

@@ -60,7 +60,7 @@ final class BatchReader {
         if (FetchResponse.isDivergingEpoch(data)) {
             throw cursor.createTruncationError();
         }
-        cursor.recordFetch(data.logStartOffset());
+        cursor.recordFetch(data.logStartOffset(), data.lastStableOffset());
         applyBatches(cursor, data);
     }
 

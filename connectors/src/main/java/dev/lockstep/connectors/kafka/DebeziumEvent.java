@@ -1,11 +1,15 @@
 package dev.lockstep.connectors.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Longs;
 import dev.lockstep.connectors.kafka.format.DebeziumChange;
 import dev.lockstep.connectors.kafka.format.RecordDecoder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A record of Debezium's PostgreSQL connector, with what orders it. An LSN is a position in the upstream's log. */
@@ -15,18 +19,41 @@ sealed interface DebeziumEvent {
      *
      * @param previousCommitLsn the LSN of the last commit before this transaction's, or 0 if it is unknown
      * @param order counts from 1 among the transaction's changes of this table
+     * @param commitMillis the commit time of the transaction
      * @param recordMillis the timestamp of the Kafka record
      */
     record Change(
-            DebeziumChange change, long transactionId, long previousCommitLsn, long lsn, long order, long recordMillis)
+            DebeziumChange change,
+            long transactionId,
+            long previousCommitLsn,
+            long lsn,
+            long order,
+            long commitMillis,
+            long recordMillis)
             implements DebeziumEvent {}
 
     /**
-     * A row of the snapshot that was taken at lsn.
+     * A row of a snapshot. An initial one has the LSN and id of its own transaction, and any other those of the last streamed message.
      *
+     * @param previousCommitLsn the LSN of the last commit that Debezium had streamed, or 0
      * @param marker the value of {@code source.snapshot}
      */
-    record SnapshotRow(DebeziumChange change, long lsn, String marker) implements DebeziumEvent {}
+    record SnapshotRow(DebeziumChange change, long previousCommitLsn, long lsn, String marker, long recordMillis)
+            implements DebeziumEvent {
+        boolean isIncremental() {
+            return marker.equals("incremental");
+        }
+
+        /** Returns the LSN that the commits before this row do not exceed, and those after it do. */
+        long getStreamLsn() {
+            return Math.max(previousCommitLsn, lsn);
+        }
+
+        /** After a restore of the upstream, only the record timestamps give the order. */
+        boolean followsCommit(Commit commit) {
+            return commit.lsn() <= getStreamLsn() || commit.recordMillis() < recordMillis;
+        }
+    }
 
     /** The END record of a transaction. */
     record Commit(
@@ -34,6 +61,12 @@ sealed interface DebeziumEvent {
             implements DebeziumEvent {}
 
     record Malformed(String error) implements DebeziumEvent {}
+
+    /** The value of {@code source.sequence}: {@code ["COMMIT_LSN","LSN"]}, with null before the connector's first commit. */
+    record Sequence(long previousCommitLsn, long lsn) {
+        private static final Pattern PATTERN =
+                Pattern.compile("\\[(?:null|\"(\\d{1,18})\"), ?(?:null|\"(\\d{1,18})\")]");
+    }
 
     /** Returns whether a replay that includes earlier also repeats later, which is of another transaction. The END records after an empty one may be empty too. */
     static boolean isReplayedBefore(DebeziumEvent earlier, DebeziumEvent later) {
@@ -89,8 +122,14 @@ sealed interface DebeziumEvent {
                     "transaction_topic needs Debezium's default topic names, but the event is of table %s", tableName);
         }
         if (value.path("op").asText().equals("r")) {
+            // The row of an incremental snapshot has its LSN only in the sequence.
+            Sequence sequence = source.hasNonNull("sequence") ? parseSequence(source) : new Sequence(0, 0);
             return new SnapshotRow(
-                    change, source.path("lsn").asLong(), source.path("snapshot").asText());
+                    change,
+                    sequence.previousCommitLsn(),
+                    source.path("lsn").asLong(sequence.lsn()),
+                    source.path("snapshot").asText(),
+                    recordMillis);
         }
         JsonNode transaction = value.path("transaction");
         if (!transaction.isObject()) {
@@ -100,9 +139,10 @@ sealed interface DebeziumEvent {
         return new Change(
                 change,
                 parseIdPart(transaction, 0),
-                parsePreviousCommit(source.path("sequence").asText()),
+                parseSequence(source).previousCommitLsn(),
                 getNumber(source, "lsn"),
                 getNumber(transaction, "data_collection_order"),
+                source.path("ts_ms").asLong(),
                 recordMillis);
     }
 
@@ -129,17 +169,15 @@ sealed interface DebeziumEvent {
         return part;
     }
 
-    /** sequence is {@code ["COMMIT_LSN","LSN"]}, with null before the connector's first commit. */
-    private static long parsePreviousCommit(String sequence) {
-        if (sequence.startsWith("[null,")) {
-            return 0;
+    private static Sequence parseSequence(JsonNode source) {
+        String text = source.path("sequence").asText();
+        Matcher matcher = Sequence.PATTERN.matcher(text);
+        if (!matcher.matches()) {
+            throw RecordDecoder.createError("source.sequence=%.100s is not a pair of LSNs", text);
         }
-        int endIndex = sequence.indexOf('"', 2);
-        Long lsn = sequence.startsWith("[\"") && endIndex > 0 ? Longs.tryParse(sequence.substring(2, endIndex)) : null;
-        if (lsn == null) {
-            throw RecordDecoder.createError("source.sequence=%.100s is not a pair of LSNs", sequence);
-        }
-        return lsn;
+        return new Sequence(
+                Long.parseLong(requireNonNullElse(matcher.group(1), "0")),
+                Long.parseLong(requireNonNullElse(matcher.group(2), "0")));
     }
 
     private static long getNumber(JsonNode parent, String fieldName) {

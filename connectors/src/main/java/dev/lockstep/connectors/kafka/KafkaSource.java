@@ -42,6 +42,9 @@ public final class KafkaSource implements Connector {
     public void runAttempt() throws InterruptedException {
         try (SourceWriter writer = SourceWriter.open(context);
                 RecordFormat format = new RecordFormat(context)) {
+            // A change of the source or its tables takes effect at its timestamp, not when the supervisor ends this
+            // attempt.
+            writer.requireUnaltered(context.getDefinition());
             reportStoppedPosition(writer);
             String configuredServers = context.getOption("bootstrap_servers");
             String servers = configuredServers;
@@ -87,7 +90,7 @@ public final class KafkaSource implements Connector {
         topics.addAll(context.getDefinition().getListOption("transaction_topic"));
         RecordHandler handler = topics.size() == 1
                 ? new RecordApplier(context, writer, state, format)
-                : new TransactionAssembler(context, writer, state, format);
+                : new TransactionAssembler(context, writer, state, format, TransactionAssembler.Limits.DEFAULT);
         Map<String, Object> settings = KafkaSettings.createClientSettings(context, bootstrapServers);
         try (Admin admin = Admin.create(settings);
                 BrokerClient metadataClient = new BrokerClient(settings);

@@ -53,6 +53,9 @@ final class PartitionCursor {
     /** The first offset of the log in the last fetch at a verified position. */
     private long fetchedFirstOffset;
 
+    /** The end of the committed records in the last fetch. */
+    private long fetchedEndOffset = Long.MAX_VALUE;
+
     private boolean isVerified;
 
     /** Whether a record has had the saved fingerprint. Without one, a refilled log may be verified too. */
@@ -139,8 +142,9 @@ final class PartitionCursor {
         needsEpochCheck = !isVerified || getSkippedCount() == 0;
     }
 
-    /** Notes a fetch without an error or a diverging epoch, from a partition that begins at {@code firstOffset}. */
-    void recordFetch(long firstOffset) {
+    /** Notes a fetch without an error or a diverging epoch, from a partition with the offsets from firstOffset to before endOffset. */
+    void recordFetch(long firstOffset, long endOffset) {
+        fetchedEndOffset = endOffset;
         needsEpochCheck = false;
         if (!isVerified || isDryRun) {
             return;
@@ -241,6 +245,11 @@ final class PartitionCursor {
 
     boolean isAtMalformedRecord() {
         return Long.valueOf(getNextOffset()).equals(positions.getPosition(malformedOffsetName));
+    }
+
+    /** Returns false only if the cursor has reached the end offset of its last fetch. */
+    boolean hasUnreadRecords() {
+        return readOffset < fetchedEndOffset;
     }
 
     boolean isPositionVerified() {

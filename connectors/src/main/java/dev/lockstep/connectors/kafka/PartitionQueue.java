@@ -28,6 +28,8 @@ final class PartitionQueue implements PositionStore {
     private final long maxSizeBytes;
     private final Map<String, @Nullable Long> readPositions = new HashMap<>();
     private final Deque<Entry> entries = new ArrayDeque<>();
+    /** The entries that are rows of snapshots other than incremental ones. */
+    private final Deque<Entry> snapshotEntries = new ArrayDeque<>();
     /** Receives the positions of the removed entries. */
     private final OpenPositions passedPositions;
 
@@ -94,10 +96,37 @@ final class PartitionQueue implements PositionStore {
 
     /** Returns whether the next event is a change, or there is none before this partition's element of endOffsets. */
     boolean hasChangeOrReached(Map<TopicPartition, Long> endOffsets) {
-        DebeziumEvent event = peekEvent();
-        return event == null
-                ? cursor.getNextOffset() >= requireNonNull(endOffsets.get(cursor.getPartition()))
-                : event instanceof DebeziumEvent.Change;
+        return entries.isEmpty() ? hasPassed(endOffsets) : peekEvent() instanceof DebeziumEvent.Change;
+    }
+
+    /** Returns whether the next event is well-formed, or there is none before this partition's element of endOffsets. */
+    boolean hasEventOrReached(Map<TopicPartition, Long> endOffsets) {
+        return entries.isEmpty() ? hasPassed(endOffsets) : !(peekEvent() instanceof DebeziumEvent.Malformed);
+    }
+
+    /** Returns whether all events before this partition's element of endOffsets are removed. */
+    boolean hasPassed(Map<TopicPartition, Long> endOffsets) {
+        long offset = entries.isEmpty() ? cursor.getNextOffset() : entries.getFirst().offset;
+        return offset >= requireNonNull(endOffsets.get(cursor.getPartition()));
+    }
+
+    /** Returns whether the next event is unknown, although the partition may have one. */
+    boolean awaitsFetch() {
+        return entries.isEmpty() && cursor.hasUnreadRecords();
+    }
+
+    /** Returns whether the next fetch may queue a snapshot's row that precedes commit, behind changes whose END record is lost. */
+    boolean awaitsFetchBefore(DebeziumEvent.Commit commit) {
+        return cursor.hasUnreadRecords()
+                && hasCapacity()
+                && (entries.isEmpty()
+                        || (entries.getLast().event instanceof DebeziumEvent.Change last
+                                && last.recordMillis() < commit.recordMillis()));
+    }
+
+    /** Returns the first queued row of a snapshot that is not incremental. */
+    DebeziumEvent.@Nullable SnapshotRow peekSnapshotRow() {
+        return snapshotEntries.isEmpty() ? null : (DebeziumEvent.SnapshotRow) snapshotEntries.getFirst().event;
     }
 
     @Nullable
@@ -107,6 +136,9 @@ final class PartitionQueue implements PositionStore {
 
     void removeEvent() {
         Entry entry = entries.removeFirst();
+        if (entry == snapshotEntries.peekFirst()) {
+            snapshotEntries.removeFirst();
+        }
         sizeBytes -= entry.sizeBytes;
         passedPositions.putPositions(entry.positions);
     }
@@ -117,7 +149,15 @@ final class PartitionQueue implements PositionStore {
     }
 
     String describeFirstRecord() {
-        return "the record at partition=%s offset=%d".formatted(cursor.getPartition(), entries.getFirst().offset);
+        return describeEntry(entries.getFirst());
+    }
+
+    String describeSnapshotRow() {
+        return describeEntry(snapshotEntries.getFirst());
+    }
+
+    private String describeEntry(Entry entry) {
+        return "the record at partition=%s offset=%d".formatted(cursor.getPartition(), entry.offset);
     }
 
     @Override
@@ -142,6 +182,9 @@ final class PartitionQueue implements PositionStore {
         readPositions.putAll(openEntry.positions);
         if (openEntry.event != null) {
             entries.add(openEntry);
+            if (openEntry.event instanceof DebeziumEvent.SnapshotRow row && !row.isIncremental()) {
+                snapshotEntries.add(openEntry);
+            }
             sizeBytes += openEntry.sizeBytes;
         } else if (entries.isEmpty()) {
             passedPositions.putPositions(openEntry.positions);

@@ -6,6 +6,7 @@ import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.json.JsonTransactionReader;
 import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.connectors.kafka.format.DebeziumChange;
+import dev.lockstep.connectors.kafka.format.DebeziumWriter;
 import dev.lockstep.connectors.kafka.format.RecordDecoder;
 import dev.lockstep.connectors.kafka.format.RecordFormat;
 import dev.lockstep.connectors.kafka.format.RowWriter;
@@ -102,30 +103,31 @@ final class RecordApplier implements RecordHandler {
 
     private ChangeReader createRowReader(RecordFormat format) {
         RecordDecoder decoder = format.createDecoder();
-        RowWriter table =
-                format.createRowWriter(context.getRelations(CatalogTable.class).getFirst(), writer);
-        boolean isDebezium = context.getOption("envelope").equals("debezium");
+        CatalogTable table = context.getRelations(CatalogTable.class).getFirst();
+        if (context.getOption("envelope").equals("debezium")) {
+            DebeziumWriter changes = format.createDebeziumWriter(table, context.getOption("topic"), writer);
+            return (key, value) ->
+                    addEvent(value == null ? NullNode.getInstance() : decoder.decodeBytes(value), key, changes);
+        }
+        RowWriter rows = format.createRowWriter(table, writer);
         return (key, value) -> {
-            JsonNode decoded = value == null ? NullNode.getInstance() : decoder.decodeBytes(value);
-            if (isDebezium) {
-                addEvent(decoded, key, table);
-            } else if (value == null) {
-                table.deleteKey(key);
+            if (value == null) {
+                rows.deleteKey(key);
             } else {
-                table.insertRow(decoded);
+                rows.insertRow(decoder.decodeBytes(value));
             }
         };
     }
 
     /** A null event is the tombstone that follows a delete. */
-    private static void addEvent(JsonNode event, byte @Nullable [] key, RowWriter table) {
+    private static void addEvent(JsonNode event, byte @Nullable [] key, DebeziumWriter table) {
         if (!event.isNull()) {
             DebeziumChange change = DebeziumChange.parseEvent(event, key);
             if (change.operation() == DebeziumChange.Operation.TRUNCATE) {
                 throw RecordDecoder.createError(
                         "a truncation needs transaction_topic, which orders it among the records of other partitions");
             }
-            change.writeTo(table);
+            table.writeChange(change);
         }
     }
 

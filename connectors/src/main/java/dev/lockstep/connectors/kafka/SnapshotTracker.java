@@ -1,32 +1,40 @@
 package dev.lockstep.connectors.kafka;
 
-import dev.lockstep.connectors.kafka.format.RowWriter;
+import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
+import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.connectors.source.SourceState;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a source's tables unavailable until Debezium's snapshot is complete. Debezium marks only the last row of each table, in one of
- * its partitions, and nothing for an empty table. Only a change in every partition proves that no row is still on its way.
- * Otherwise the operator confirms the delivery, and the source then reads every partition to its end offset.
+ * Identifies Debezium's current snapshot, and keeps a source's tables unavailable until they equal an upstream commit. No record proves
+ * that. Debezium marks only the last row of each table, in one of its partitions. Unless it has just created its slot, it also reads each
+ * table at another time, and then streams transactions that the rows partly include. The operator therefore confirms that the rows and
+ * those transactions are in Kafka, and the source applies every partition up to its end offset.
  */
 final class SnapshotTracker {
-    /** The end offsets are fetched only after this long without a row. */
-    private static final Duration QUIET_INTERVAL = Duration.ofSeconds(2);
-
     private static final String REASON =
             "the source awaits the end of Debezium's snapshot or its first transaction, and then snapshot_delivered = true";
+    /** 0 before the first snapshot. */
     private static final String LSN_NAME = "snapshot lsn";
     /** 1 once the tables have become available, until the next row of a snapshot. */
     private static final String COMPLETE_NAME = "snapshot is complete";
     /** Precedes a topic's name in the position that is the highest ordinal of its {@link Stage}. */
     private static final String STAGE_PREFIX = "snapshot stage in ";
+    /** The highest record timestamp of the snapshot's rows. */
+    private static final String LAST_ROW_TIME_NAME = "snapshot row time";
+    /** The record timestamp of the first END record after the snapshot, or 0. A later row is of another snapshot, whatever its LSN. */
+    private static final String NEXT_COMMIT_TIME_NAME = "commit time after snapshot";
+
+    /** 1 once a snapshot has begun with a gap, and so adds to earlier rows. */
+    private static final String FOLLOWS_GAP_NAME = "snapshot follows gap";
 
     /** The ordinal is stored. */
     private enum Stage {
@@ -37,23 +45,48 @@ final class SnapshotTracker {
     }
 
     private final SourceState state;
-    private final Map<String, RowWriter> tablesByTopic;
+    private final Set<String> topics;
     private final OpenPositions positions;
     private final boolean isDeliveryConfirmed;
+    private final Duration quietInterval;
     private boolean needsConfirmation;
-    private IntervalTimer quietTimer = new IntervalTimer(QUIET_INTERVAL);
+    private IntervalTimer quietTimer;
     private @Nullable Map<TopicPartition, Long> endOffsets;
     private boolean isMarkedPartial;
 
+    /** The end offsets are fetched only after quietInterval without a row or an overlapping transaction, in case of an early confirmation. */
     SnapshotTracker(
             SourceState state,
-            Map<String, RowWriter> tablesByTopic,
+            Set<String> topics,
             OpenPositions positions,
-            boolean isDeliveryConfirmed) {
+            boolean isDeliveryConfirmed,
+            Duration quietInterval) {
         this.isDeliveryConfirmed = isDeliveryConfirmed;
         this.state = state;
-        this.tablesByTopic = tablesByTopic;
+        this.topics = topics;
         this.positions = positions;
+        this.quietInterval = quietInterval;
+        quietTimer = new IntervalTimer(quietInterval);
+    }
+
+    boolean hasStarted() {
+        return positions.getPosition(LSN_NAME) != 0;
+    }
+
+    /** Returns whether the tables have only the rows of one unfinished snapshot, which precedes that of row. */
+    boolean isUnfinishedBefore(SnapshotRow row) {
+        return !isComplete()
+                && !listStages().contains(Stage.ALL_ENDED)
+                && !followsGap()
+                && row.lsn() > positions.getPosition(LSN_NAME);
+    }
+
+    boolean followsGap() {
+        return positions.getPosition(FOLLOWS_GAP_NAME) == 1;
+    }
+
+    void markGap() {
+        positions.putPosition(FOLLOWS_GAP_NAME, 1);
     }
 
     boolean isComplete() {
@@ -74,22 +107,19 @@ final class SnapshotTracker {
         }
     }
 
-    boolean isOfAnotherSnapshot(DebeziumEvent.SnapshotRow row) {
-        return row.lsn() != positions.getPosition(LSN_NAME);
+    /** Returns whether row is of the current snapshot or an incremental one, as far as the head of commitQueue shows. */
+    boolean isCurrentRow(SnapshotRow row, PartitionQueue commitQueue) {
+        long nextCommitMillis = positions.getPosition(NEXT_COMMIT_TIME_NAME);
+        if (nextCommitMillis == 0 && commitQueue.peekEvent() instanceof Commit commit) {
+            nextCommitMillis = commit.recordMillis();
+        }
+        return row.isIncremental()
+                || (row.lsn() == positions.getPosition(LSN_NAME)
+                        && (nextCommitMillis == 0 || row.recordMillis() <= nextCommitMillis));
     }
 
-    /** Returns whether row must be applied. A snapshot that Debezium has started again replaces the rows of the interrupted one. */
-    boolean admitRow(String topic, DebeziumEvent.SnapshotRow row) {
-        long lsn = positions.getPosition(LSN_NAME);
-        if (row.lsn() < lsn) {
-            return false;
-        }
-        if (row.lsn() > lsn) {
-            if (lsn != 0) {
-                tablesByTopic.values().forEach(RowWriter::deleteAllRows);
-            }
-            startSnapshot(row.lsn());
-        }
+    /** Notes a row of the current snapshot, which hides the tables from the open transaction on. */
+    void addRow(String topic, SnapshotRow row) {
         if (!isMarkedPartial) {
             state.hideTables(REASON, true);
             positions.putPosition(COMPLETE_NAME, 0L);
@@ -103,49 +133,75 @@ final class SnapshotTracker {
             default -> Stage.STARTED;
         };
         positions.raisePosition(STAGE_PREFIX + topic, stage.ordinal());
-        quietTimer = new IntervalTimer(QUIET_INTERVAL);
-        endOffsets = null;
-        return true;
+        positions.raisePosition(LAST_ROW_TIME_NAME, row.recordMillis());
+        restartQuietInterval();
     }
 
-    /** Expects the rows of the snapshot at lsn, from the next commit on. */
-    void startSnapshot(long lsn) {
-        positions.putPosition(LSN_NAME, lsn);
+    /** Notes a transaction that is opened. */
+    void addCommit(Commit commit) {
+        if (positions.getPosition(NEXT_COMMIT_TIME_NAME) == 0) {
+            positions.putPosition(NEXT_COMMIT_TIME_NAME, commit.recordMillis());
+        }
+        if (commit.timeMillis() <= positions.getPosition(LAST_ROW_TIME_NAME)) {
+            restartQuietInterval();
+        }
+    }
+
+    /** Makes the snapshot of firstRow the current one. */
+    void startSnapshot(SnapshotRow firstRow) {
+        positions.putPosition(LSN_NAME, firstRow.lsn());
         positions.putPosition(COMPLETE_NAME, 0L);
-        tablesByTopic.keySet().forEach(topic -> positions.putPosition(STAGE_PREFIX + topic, 0L));
+        positions.putPosition(NEXT_COMMIT_TIME_NAME, 0L);
+        topics.forEach(topic -> positions.putPosition(STAGE_PREFIX + topic, 0L));
     }
 
     /**
-     * Makes the tables available with the open transaction if the snapshot has ended. No queue may begin with a row of it.
+     * Makes the tables available with the open transaction if they equal an upstream commit. No upstream transaction may be open, and no
+     * queue may begin with a snapshot's row.
      *
      * @param hasTransaction whether a transaction was read, which Debezium writes only after its snapshot
      */
     void completeIfEnded(
             boolean hasTransaction,
-            Collection<PartitionQueue> queues,
+            Collection<PartitionQueue> tableQueues,
+            PartitionQueue commitQueue,
             Supplier<Map<TopicPartition, Long>> endOffsetsFetcher) {
-        needsConfirmation = false;
-        List<Stage> stages = tablesByTopic.keySet().stream()
-                .map(topic -> Stage.values()[(int) positions.getPosition(STAGE_PREFIX + topic)])
-                .toList();
+        List<Stage> stages = listStages();
         if (stages.contains(Stage.STARTED)
                 || (stages.contains(Stage.UNKNOWN) && !stages.contains(Stage.ALL_ENDED) && !hasTransaction)) {
-            quietTimer = new IntervalTimer(QUIET_INTERVAL);
+            needsConfirmation = false;
+            restartQuietInterval();
             return;
         }
-        if (endOffsets == null && quietTimer.restartIfElapsed()) {
+        // A change at the start of every partition proves that there is no snapshot.
+        needsConfirmation = !isDeliveryConfirmed
+                && (hasStarted()
+                        || !tableQueues.stream().allMatch(queue -> queue.peekEvent() instanceof DebeziumEvent.Change));
+        if (endOffsets == null && !needsConfirmation && quietTimer.restartIfElapsed()) {
             endOffsets = endOffsetsFetcher.get();
         }
         Map<TopicPartition, Long> offsets = endOffsets;
-        if (offsets == null || !queues.stream().allMatch(queue -> queue.hasChangeOrReached(offsets))) {
+        if (offsets == null || needsConfirmation) {
             return;
         }
-        needsConfirmation = !isDeliveryConfirmed
-                && !queues.stream().allMatch(queue -> queue.peekEvent() instanceof DebeziumEvent.Change);
-        if (!needsConfirmation) {
+        boolean hasEnded = hasStarted()
+                ? commitQueue.hasPassed(offsets) && tableQueues.stream().allMatch(queue -> queue.hasPassed(offsets))
+                : tableQueues.stream().allMatch(queue -> queue.hasChangeOrReached(offsets));
+        if (hasEnded) {
             positions.putPosition(COMPLETE_NAME, 1L);
             isMarkedPartial = false;
             state.revealTables();
         }
+    }
+
+    private void restartQuietInterval() {
+        quietTimer = new IntervalTimer(quietInterval);
+        endOffsets = null;
+    }
+
+    private List<Stage> listStages() {
+        return topics.stream()
+                .map(topic -> Stage.values()[(int) positions.getPosition(STAGE_PREFIX + topic)])
+                .toList();
     }
 }

@@ -304,7 +304,8 @@ final class TopicReader {
     }
 
     private Map<TopicPartition, Long> listStartOffsets(Map<TopicPartition, Long> firstOffsets) {
-        Map<TopicPartition, Long> startOffsets = new HashMap<>(firstOffsets);
+        // Debezium's deleted records may be a part of its snapshot, so they are a gap unless start_offsets omits them.
+        Map<TopicPartition, Long> startOffsets = new HashMap<>(metadata.topics().size() > 1 ? Map.of() : firstOffsets);
         startOffsets.putAll(parseOffsets("start_offsets", context.getOption("start_offsets")));
         return startOffsets;
     }

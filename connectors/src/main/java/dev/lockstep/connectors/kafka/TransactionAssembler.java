@@ -10,21 +10,26 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.lockstep.connectors.kafka.DebeziumEvent.Change;
 import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
+import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
 import dev.lockstep.connectors.kafka.format.DebeziumChange;
+import dev.lockstep.connectors.kafka.format.DebeziumWriter;
 import dev.lockstep.connectors.kafka.format.RecordDecoder;
 import dev.lockstep.connectors.kafka.format.RecordFormat;
-import dev.lockstep.connectors.kafka.format.RowWriter;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.connectors.source.TableScan;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -36,17 +41,31 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Debezium repeats records after a crash. LSNs tell those from new ones. A record that is passed as a repetition must lie within what
  * was applied; otherwise it is a gap.
+ *
+ * <p>Invariant: the visible rows equal an upstream commit, and do not depend on the order in which the partitions are read. The row of
+ * any snapshot but the current one therefore stays in its queue until all that precedes it in the stream is applied.
  */
 final class TransactionAssembler implements RecordHandler {
+    /**
+     * @param quietInterval see {@link SnapshotTracker}
+     * @param maxPartBytes the encoded size from which a transaction is applied in parts, while the tables are hidden
+     */
+    record Limits(Duration quietInterval, long maxPartBytes) {
+        static final Limits DEFAULT = new Limits(Duration.ofSeconds(2), 512 << 20);
+    }
+
+    /** The size of the parts after the first, for which no other view waits. */
+    private static final long HIDDEN_PART_BYTES = 4 << 20;
+
     private static final long MAX_QUEUED_BYTES = 64 << 20;
     private static final int VALUE_OVERHEAD_BYTES = 100;
     /** A malformed record may belong to a later transaction, so it ends the attempt only once the earlier ones have stopped arriving. */
     private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
 
     private static final Duration WARNING_DELAY = Duration.ofSeconds(10);
-    private static final String COMMIT_LSN_NAME = "commit lsn";
-    /** The highest commit time of the applied transactions. */
-    private static final String COMMIT_TIME_NAME = "commit time";
+    private static final String PART_REASON = "a large transaction is being applied";
+    /** The record timestamp of the transaction topic's first BEGIN record. */
+    private static final String FIRST_BEGIN_TIME_NAME = "first begin time";
     /** The record timestamp of the last END record if that was repeated without its changes, or else 0. */
     private static final String RESTART_TIME_NAME = "restart time";
 
@@ -58,21 +77,28 @@ final class TransactionAssembler implements RecordHandler {
     private final SnapshotTracker snapshot;
     private final String transactionTopic;
     private final String topicPrefix;
-    private final Map<String, RowWriter> tablesByTopic = new HashMap<>();
+    private final Map<String, DebeziumWriter> tablesByTopic = new HashMap<>();
     private final Map<String, RecordDecoder> decodersByTopic = new HashMap<>();
     private final Map<PartitionCursor, PartitionQueue> queuesByCursor = new HashMap<>();
     private final ListMultimap<String, PartitionQueue> tableQueues = ArrayListMultimap.create();
-    /** By topic, how many of the open transaction's changes are applied. */
-    private final Map<String, Long> appliedCounts = new HashMap<>();
+    /** Receives the positions of the transaction topic, which must not pass the END record of a partly saved transaction. */
+    private final OpenPositions boundaryPositions;
+
+    private final long maxPartBytes;
 
     private Supplier<Map<TopicPartition, Long>> endOffsetsFetcher = Map::of;
     private @Nullable PartitionQueue commitQueue;
-    private @Nullable Commit openCommit;
-    private @Nullable ResumedTransaction resumedTransaction;
+    private @Nullable OpenTransaction transaction;
+    /** Fetched after a row of the next snapshot was read. */
+    private @Nullable Map<TopicPartition, Long> nextSnapshotEndOffsets;
+
+    private boolean hasRequestedConfirmation;
     private long currentAsOf;
     private long progressNanos = System.nanoTime();
 
-    TransactionAssembler(ConnectorContext context, SourceWriter writer, SourceState state, RecordFormat format) {
+    TransactionAssembler(
+            ConnectorContext context, SourceWriter writer, SourceState state, RecordFormat format, Limits limits) {
+        maxPartBytes = limits.maxPartBytes();
         this.context = context;
         this.writer = writer;
         this.state = state;
@@ -83,13 +109,18 @@ final class TransactionAssembler implements RecordHandler {
                 context.getDefinition().getListOption("topic").stream(),
                 context.getRelations(CatalogTable.class).stream(),
                 (topic, table) -> {
-                    tablesByTopic.put(topic, format.createRowWriter(table, writer));
+                    tablesByTopic.put(topic, format.createDebeziumWriter(table, topic, writer));
                     decodersByTopic.put(topic, format.createDecoder());
                 });
         positions = new OpenPositions(writer);
+        boundaryPositions = new OpenPositions(writer);
         appliedChanges = new AppliedChanges(positions);
         snapshot = new SnapshotTracker(
-                state, tablesByTopic, positions, Boolean.parseBoolean(context.getOption("snapshot_delivered")));
+                state,
+                tablesByTopic.keySet(),
+                positions,
+                Boolean.parseBoolean(context.getOption("snapshot_delivered")),
+                limits.quietInterval());
     }
 
     @Override
@@ -100,10 +131,12 @@ final class TransactionAssembler implements RecordHandler {
             positions.commitTransaction();
         }
         for (PartitionCursor cursor : cursors) {
-            PartitionQueue queue = new PartitionQueue(cursor, writer, positions, MAX_QUEUED_BYTES / cursors.size());
+            boolean hasBoundaries = cursor.getPartition().topic().equals(transactionTopic);
+            PartitionQueue queue = new PartitionQueue(
+                    cursor, writer, hasBoundaries ? boundaryPositions : positions, MAX_QUEUED_BYTES / cursors.size());
             cursor.deferPositions(queue);
             queuesByCursor.put(cursor, queue);
-            if (!queue.getTopic().equals(transactionTopic)) {
+            if (!hasBoundaries) {
                 tableQueues.put(queue.getTopic(), queue);
             } else if (commitQueue == null) {
                 commitQueue = queue;
@@ -129,10 +162,11 @@ final class TransactionAssembler implements RecordHandler {
                     ? NullNode.getInstance()
                     : requireNonNull(decodersByTopic.get(topic)).decodeBytes(value);
             if (topic.equals(transactionTopic)) {
-                queueEvent(
-                        cursor,
-                        DebeziumEvent.parseBoundary(decoded, topicPrefix, recordMillis),
-                        estimateBytes(decoded.path("data_collections")));
+                Commit commit = DebeziumEvent.parseBoundary(decoded, topicPrefix, recordMillis);
+                if (commit == null && requireNonNull(commitQueue).getPosition(FIRST_BEGIN_TIME_NAME) == null) {
+                    commitQueue.putPosition(FIRST_BEGIN_TIME_NAME, recordMillis);
+                }
+                queueEvent(cursor, commit, estimateBytes(decoded.path("data_collections")));
             } else if (!decoded.isNull()) {
                 long rowBytes = estimateBytes(decoded.path("before")) + estimateBytes(decoded.path("after"));
                 queueEvent(
@@ -153,34 +187,37 @@ final class TransactionAssembler implements RecordHandler {
     @Override
     public void commitCurrentAsOf(long timestamp) {
         currentAsOf = Math.max(currentAsOf, timestamp);
-        if (openCommit == null) {
+        if (transaction == null) {
             commitPositions();
         }
     }
 
     @Override
     public void endGap() {
-        snapshot.updateAvailability();
+        if (OpenTransaction.hasSavedPart(positions)) {
+            state.hideTables(PART_REASON, true);
+        } else {
+            snapshot.updateAvailability();
+        }
     }
 
     @Override
     public void applyQueuedRecords() {
-        PartitionQueue commits = requireNonNull(commitQueue);
-        if (openCommit == null) {
+        boolean hasProgress;
+        do {
             tableQueues.values().forEach(this::findNextChange);
-            completeSnapshot(commits.peekEvent() instanceof Commit);
-            commitPositions();
-        }
-        // A truncation must not precede the first snapshot's rows in other partitions.
-        while ((snapshot.isComplete() || hasAppliedTransaction())
-                && beginTransaction(commits)
-                && applyChanges(requireNonNull(openCommit))) {
-            positions.putPosition(COMMIT_LSN_NAME, openCommit.lsn());
-            positions.raisePosition(COMMIT_TIME_NAME, openCommit.timeMillis());
-            openCommit = null;
-            completeSnapshot(true);
-            commitPositions();
-        }
+            PartitionQueue nextSnapshotQueue = findNextSnapshot();
+            if (transaction == null) {
+                if (nextSnapshotQueue == null) {
+                    completeSnapshot();
+                }
+                commitPositions();
+                beginTransaction(nextSnapshotQueue);
+                // A change that precedes the transaction without a commit of its own is a gap, in any table.
+                tableQueues.values().forEach(this::findNextChange);
+            }
+            hasProgress = (transaction != null && applyTransaction(transaction)) || startNextSnapshot();
+        } while (hasProgress);
         checkProgress();
     }
 
@@ -199,66 +236,177 @@ final class TransactionAssembler implements RecordHandler {
         return sizeBytes;
     }
 
-    private boolean hasAppliedTransaction() {
-        return positions.getPosition(COMMIT_TIME_NAME) > 0;
-    }
-
-    private void completeSnapshot(boolean hasCommit) {
-        if (!snapshot.isComplete()) {
-            snapshot.completeIfEnded(hasCommit || hasAppliedTransaction(), tableQueues.values(), endOffsetsFetcher);
+    private void completeSnapshot() {
+        PartitionQueue commits = requireNonNull(commitQueue);
+        if (!snapshot.isComplete() && !OpenTransaction.hasSavedPart(positions)) {
+            snapshot.completeIfEnded(
+                    commits.peekEvent() instanceof Commit || appliedChanges.hasCommit(),
+                    tableQueues.values(),
+                    commits,
+                    endOffsetsFetcher);
         }
     }
 
     private void commitPositions() {
-        if (!positions.isEmpty()) {
+        if (!positions.isEmpty() || !boundaryPositions.isEmpty()) {
+            boundaryPositions.writePositions();
             positions.commitTransaction();
         }
         writer.commitCurrentAsOf(currentAsOf);
     }
 
-    /** Opens the next transaction unless one is open, and returns false if none has arrived. */
-    private boolean beginTransaction(PartitionQueue commits) {
-        while (openCommit == null && commits.peekEvent() instanceof Commit commit) {
-            long restartMillis = positions.getPosition(RESTART_TIME_NAME);
-            if (commit.lsn() > positions.getPosition(COMMIT_LSN_NAME)) {
-                openCommit = commit;
-                appliedCounts.clear();
-                resumedTransaction = restartMillis == 0
-                        ? null
-                        : new ResumedTransaction(commit, restartMillis, endOffsetsFetcher.get());
-            } else if (commit.timeMillis() > positions.getPosition(COMMIT_TIME_NAME)) {
-                throw saveGap(
-                        commits,
-                        "is a new commit at an old LSN, so the upstream database was restored or replaced",
-                        () -> positions.putPosition(COMMIT_LSN_NAME, 0));
+    /** Returns the queue with the earliest row of a snapshot after the current one, if any. */
+    private @Nullable PartitionQueue findNextSnapshot() {
+        return tableQueues.values().stream()
+                .filter(queue -> queue.peekSnapshotRow() instanceof SnapshotRow row && !snapshot.isCurrentRow(row, requireNonNull(commitQueue)))
+                .min(Comparator.comparing(
+                        TransactionAssembler::getFirstRow,
+                        Comparator.comparingLong(SnapshotRow::recordMillis).thenComparingLong(SnapshotRow::lsn)))
+                .orElse(null);
+    }
+
+    private static SnapshotRow getFirstRow(PartitionQueue queue) {
+        return requireNonNull(queue.peekSnapshotRow());
+    }
+
+    /** Starts the next snapshot if no earlier record can be applied any more, and returns whether it has. Throws if that is a gap. */
+    private boolean startNextSnapshot() {
+        PartitionQueue queue = findNextSnapshot();
+        if (queue == null) {
+            return false;
+        }
+        if (nextSnapshotEndOffsets == null) {
+            nextSnapshotEndOffsets = endOffsetsFetcher.get();
+        }
+        Map<TopicPartition, Long> endOffsets = nextSnapshotEndOffsets;
+        PartitionQueue commits = requireNonNull(commitQueue);
+        SnapshotRow row = getFirstRow(queue);
+        if (commits.awaitsFetch() || !queuesByCursor.values().stream().allMatch(other -> other.hasEventOrReached(endOffsets))
+                || (transaction == null && commits.peekEvent() instanceof Commit next && row.followsCommit(next))) {
+            return false;
+        }
+        nextSnapshotEndOffsets = null;
+        if (!snapshot.hasStarted() && !appliedChanges.hasChange(tableQueues.values())) {
+            startFirstSnapshot(queue, row);
+        } else if (isInterruptedBefore(row)) {
+            tablesByTopic.values().forEach(DebeziumWriter::deleteAllRows);
+            startLaterSnapshot(row);
+        } else {
+            throw saveGap(queue.describeSnapshotRow(), "is of a new snapshot, so Debezium may have missed changes, and deleted rows would stay",
+                    () -> {
+                        snapshot.markGap();
+                        startLaterSnapshot(row);
+                    });
+        }
+        return true;
+    }
+
+    /** The rows that a dropped source has left incomplete are deleted. Any others may be the only copy, and so are a gap. */
+    private void startFirstSnapshot(PartitionQueue queue, SnapshotRow row) {
+        writer.saveCommitted();
+        Set<Integer> partialTableIds = state.takeOverPartialTables();
+        for (DebeziumWriter target : tablesByTopic.values()) {
+            TableDefinition table = target.getTable();
+            if (partialTableIds.contains(table.id())) {
+                target.deleteAllRows();
+            } else if (!snapshot.followsGap()
+                    && new TableScan(context.getCluster(), table, "true", table.primaryKey()).fetchBatch() != null) {
+                throw saveGap(queue.describeSnapshotRow(), "begins a snapshot, but table \"%s\" has rows, which would stay even if the upstream lacks them"
+                                .formatted(table.name()),
+                        snapshot::markGap);
             }
-            // Debezium passes the transactions before its stored position as empty ones, which resets its counters.
-            if (openCommit == null && commit.changeCountsByTopic().isEmpty()) {
-                positions.putPosition(RESTART_TIME_NAME, commit.recordMillis());
-            } else if (restartMillis != 0) {
-                positions.putPosition(RESTART_TIME_NAME, 0);
+        }
+        snapshot.startSnapshot(row);
+    }
+
+    /** Returns whether Debezium has begun the snapshot of row instead of ending the current one. Only such a snapshot covers all tables. */
+    private boolean isInterruptedBefore(SnapshotRow row) {
+        Long firstBeginMillis = requireNonNull(commitQueue).getPosition(FIRST_BEGIN_TIME_NAME);
+        boolean hasStreamed = row.previousCommitLsn() != 0
+                || appliedChanges.hasCommit()
+                || transaction != null
+                || (firstBeginMillis != null && firstBeginMillis <= row.recordMillis());
+        return !hasStreamed && snapshot.isUnfinishedBefore(row);
+    }
+
+    private void startLaterSnapshot(SnapshotRow row) {
+        snapshot.startSnapshot(row);
+        if (row.previousCommitLsn() == 0) {
+            appliedChanges.startStream(tableQueues.values(), row);
+            positions.putPosition(RESTART_TIME_NAME, 0);
+            OpenTransaction.clearSavedPart(positions);
+        }
+    }
+
+    /** Opens the next transaction, unless none has arrived or a snapshot's row may precede it. */
+    private void beginTransaction(@Nullable PartitionQueue nextSnapshotQueue) {
+        PartitionQueue commits = requireNonNull(commitQueue);
+        while (transaction == null && commits.peekEvent() instanceof Commit commit) {
+            boolean isDue = nextSnapshotQueue == null
+                    ? snapshot.hasStarted() || snapshot.isComplete() || appliedChanges.hasCommit()
+                    : getFirstRow(nextSnapshotQueue).followsCommit(commit);
+            if (!isDue || tableQueues.values().stream().anyMatch(queue -> queue.awaitsFetchBefore(commit))) {
+                return;
+            }
+            if (!appliedChanges.isSuperseded(commit.transactionId(), commit.recordMillis())) {
+                transaction = readCommit(commit);
             }
             removeEvent(commits);
         }
-        return openCommit != null;
     }
 
-    /** Applies the queued changes of commit, and returns whether they are complete. */
-    private boolean applyChanges(Commit commit) {
-        if (resumedTransaction != null) {
-            return applyResumedChanges(commit, resumedTransaction);
+    /** Returns the transaction of commit, or null if it is a repetition. */
+    private @Nullable OpenTransaction readCommit(Commit commit) {
+        long restartMillis = positions.getPosition(RESTART_TIME_NAME);
+        boolean isNew = commit.lsn() > appliedChanges.getCommitLsn();
+        if (!isNew && commit.timeMillis() > appliedChanges.getCommitTimeMillis()) {
+            throw saveGap(requireNonNull(commitQueue).describeFirstRecord(), "is a new commit at an old LSN, so the upstream database was restored or replaced",
+                    () -> appliedChanges.clearLsns(tableQueues.values()));
         }
+        // Debezium passes the transactions before its stored position as empty ones, which resets its counters.
+        if (!isNew && commit.changeCountsByTopic().isEmpty()) {
+            positions.putPosition(RESTART_TIME_NAME, commit.recordMillis());
+        } else if (restartMillis != 0) {
+            positions.putPosition(RESTART_TIME_NAME, 0);
+        }
+        if (!isNew) {
+            return null;
+        }
+        snapshot.addCommit(commit);
+        ResumedTransaction resumed =
+                restartMillis == 0 ? null : new ResumedTransaction(commit, restartMillis, endOffsetsFetcher.get());
+        return new OpenTransaction(commit, resumed, tablesByTopic.keySet(), positions);
+    }
+
+    /** Applies the queued changes of open, and ends it and returns true if they are complete. */
+    private boolean applyTransaction(OpenTransaction open) {
+        ResumedTransaction resumed = open.getResumedTransaction();
+        if (!(resumed == null ? applyCountedChanges(open) : applyResumedChanges(open.getCommit(), resumed))) {
+            return false;
+        }
+        appliedChanges.addCommit(open.getCommit());
+        if (OpenTransaction.hasSavedPart(positions)) {
+            OpenTransaction.clearSavedPart(positions);
+            snapshot.updateAvailability();
+        }
+        transaction = null;
+        commitPositions();
+        return true;
+    }
+
+    private boolean applyCountedChanges(OpenTransaction open) {
         boolean isComplete = true;
-        for (Map.Entry<String, Long> expected : commit.changeCountsByTopic().entrySet()) {
+        for (Map.Entry<String, Long> expected :
+                open.getCommit().changeCountsByTopic().entrySet()) {
             if (tablesByTopic.containsKey(expected.getKey())) {
-                isComplete &= applyTableChanges(commit, expected.getKey(), expected.getValue());
+                isComplete &= applyTableChanges(open, expected.getKey(), expected.getValue());
             }
         }
         return isComplete;
     }
 
     /** A key's changes share a partition, so applying each partition's in order, repetitions included, gives the same rows. */
-    private boolean applyResumedChanges(Commit commit, ResumedTransaction transaction) {
+    private boolean applyResumedChanges(Commit commit, ResumedTransaction resumed) {
         for (PartitionQueue queue : tableQueues.values()) {
             for (Change next = findNextChange(queue);
                     next != null && next.transactionId() == commit.transactionId();
@@ -270,41 +418,58 @@ final class TransactionAssembler implements RecordHandler {
                                     .formatted(commit.transactionId()));
                 }
                 applyEvent(queue, next.change());
-                appliedChanges.addChange(queue, next);
-                transaction.addChange(queue, next);
+                appliedChanges.addChange(queue, next, commit);
+                resumed.addChange(queue, next);
             }
         }
-        return transaction.isComplete(tableQueues.values());
+        return resumed.isComplete(tableQueues.values());
     }
 
-    private boolean applyTableChanges(Commit commit, String topic, long expectedCount) {
+    private boolean applyTableChanges(OpenTransaction open, String topic, long expectedCount) {
         List<PartitionQueue> queues = tableQueues.get(topic);
-        long count = appliedCounts.getOrDefault(topic, 0L);
-        for (int index = 0, missCount = 0; count < expectedCount && missCount < queues.size(); ) {
+        for (int index = 0, missCount = 0; open.getAppliedCount(topic) < expectedCount && missCount < queues.size(); ) {
             PartitionQueue queue = queues.get(index);
             Change next = findNextChange(queue);
-            if (next != null && next.transactionId() == commit.transactionId() && next.order() == count + 1) {
+            if (next != null
+                    && next.transactionId() == open.getCommit().transactionId()
+                    && next.order() == open.getAppliedCount(topic) + 1) {
                 applyEvent(queue, next.change());
-                appliedChanges.addChange(queue, next);
-                appliedCounts.put(topic, ++count);
+                appliedChanges.addChange(queue, next, open.getCommit());
+                open.countChange(topic);
+                commitPartIfFull();
                 missCount = 0;
             } else {
                 index = (index + 1) % queues.size();
                 missCount++;
             }
         }
-        return count == expectedCount;
+        return open.getAppliedCount(topic) == expectedCount;
     }
 
-    /** Applies the snapshot rows and passes the repeated changes at the head of queue, and returns the change that follows them. */
+    /** The progress of a resumed transaction cannot be saved, so that is never split. */
+    private void commitPartIfFull() {
+        long partBytes = state.isHidden() ? Math.min(HIDDEN_PART_BYTES, maxPartBytes) : maxPartBytes;
+        if (transaction != null
+                && transaction.getResumedTransaction() == null
+                && writer.hasReachedSize(Long.MAX_VALUE, partBytes)) {
+            state.hideTables(PART_REASON, true);
+            transaction.putSavedPart(tablesByTopic.keySet());
+            positions.writePositions();
+            writer.commitPart();
+        }
+    }
+
+    /** Applies the current snapshot's rows and passes the repeated changes at the head of queue, and returns the change that follows them. */
     private @Nullable Change findNextChange(PartitionQueue queue) {
+        PartitionQueue commits = requireNonNull(commitQueue);
         while (true) {
             DebeziumEvent event = queue.peekEvent();
-            if (event instanceof DebeziumEvent.SnapshotRow row) {
+            if (event instanceof SnapshotRow row && !commits.awaitsFetch() && snapshot.isCurrentRow(row, commits)) {
                 applySnapshotRow(queue, row);
             } else if (!(event instanceof Change change)) {
                 return null;
-            } else if (isRepeated(queue, change)) {
+            } else if (appliedChanges.isSuperseded(change.transactionId(), change.recordMillis())
+                    || isRepeated(queue, change)) {
                 removeEvent(queue);
             } else {
                 return change;
@@ -312,40 +477,43 @@ final class TransactionAssembler implements RecordHandler {
         }
     }
 
+    /** A change with an old LSN and a new commit time is of a restored upstream. It stays queued until its commit shows that gap. */
     private boolean isRepeated(PartitionQueue queue, Change change) {
-        long commitLsn = openCommit == null ? positions.getPosition(COMMIT_LSN_NAME) : openCommit.lsn();
-        boolean isRepeated = (openCommit != null && change.transactionId() == openCommit.transactionId())
-                ? resumedTransaction == null && change.order() <= appliedCounts.getOrDefault(queue.getTopic(), 0L)
+        Commit commit = transaction == null ? null : transaction.getCommit();
+        long commitLsn = commit == null ? appliedChanges.getCommitLsn() : commit.lsn();
+        long commitMillis = Math.max(appliedChanges.getCommitTimeMillis(), commit == null ? 0 : commit.timeMillis());
+        if (change.commitMillis() > commitMillis) {
+            return false;
+        }
+        boolean isRepeated = transaction != null
+                        && change.transactionId() == transaction.getCommit().transactionId()
+                ? transaction.getResumedTransaction() == null
+                        && change.order() <= transaction.getAppliedCount(queue.getTopic())
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
         if (isRepeated && !appliedChanges.includesChange(queue, change)) {
-            throw saveGap(
-                    queue,
-                    "is a change of transaction %d that no record of topic \"%s\" has counted"
+            throw saveGap(queue.describeFirstRecord(), "is a change of transaction %d that no record of topic \"%s\" has counted"
                             .formatted(change.transactionId(), transactionTopic),
                     () -> appliedChanges.skipChanges(tableQueues.get(queue.getTopic()), commitLsn));
         }
         return isRepeated;
     }
 
-    /** The row of an incremental snapshot has only the changes that precede it in its partition. */
-    private void applySnapshotRow(PartitionQueue queue, DebeziumEvent.SnapshotRow row) {
-        boolean isIncremental = row.marker().equals("incremental");
-        if (!isIncremental && (hasAppliedTransaction() || openCommit != null) && snapshot.isOfAnotherSnapshot(row)) {
-            throw saveGap(
-                    queue,
-                    "is of a new snapshot, so Debezium may have missed changes, and deleted rows would stay",
-                    () -> snapshot.startSnapshot(row.lsn()));
+    /** The changes of the row's key share its partition, so only a truncation or a repeated batch can put it after a later change. */
+    private void applySnapshotRow(PartitionQueue queue, SnapshotRow row) {
+        if (!row.isIncremental()) {
+            snapshot.addRow(queue.getTopic(), row);
         }
-        if (isIncremental || snapshot.admitRow(queue.getTopic(), row)) {
-            applyEvent(queue, row.change());
-        } else {
+        if (appliedChanges.isOutdated(queue, row)) {
             removeEvent(queue);
+        } else {
+            applyEvent(queue, row.change());
+            commitPartIfFull();
         }
     }
 
     private void applyEvent(PartitionQueue queue, DebeziumChange change) {
         try {
-            change.writeTo(requireNonNull(tablesByTopic.get(queue.getTopic())));
+            requireNonNull(tablesByTopic.get(queue.getTopic())).writeChange(change);
         } catch (LockstepException failure) {
             throw queue.createError(failure.getMessage());
         }
@@ -357,14 +525,20 @@ final class TransactionAssembler implements RecordHandler {
         progressNanos = System.nanoTime();
     }
 
-    /** Saves a gap at the first record of queue, together with the positions that let ACCEPT GAP pass it, which positionSetter puts. */
-    private ConnectorException saveGap(PartitionQueue queue, String problem, Runnable positionSetter) {
+    /** Saves a gap at a record, together with the positions that let ACCEPT GAP pass it, which positionSetter puts. */
+    private ConnectorException saveGap(String recordName, String problem, Runnable positionSetter) {
         positions.rollBackTransaction();
         positionSetter.run();
-        return state.saveGap(queue.describeFirstRecord() + " " + problem, positions::writePositions);
+        return state.saveGap(recordName + " " + problem, positions::writePositions);
     }
 
     private void checkProgress() {
+        if (snapshot.needsConfirmation() && !hasRequestedConfirmation) {
+            context.reportWarning(
+                    "rows of Debezium's snapshot, or transactions that overlap it, may still be on their way; once Kafka Connect has committed an offset"
+                            + " beyond both, run ALTER SOURCE ... SET (snapshot_delivered = true)");
+            hasRequestedConfirmation = true;
+        }
         long idleNanos = System.nanoTime() - progressNanos;
         if (idleNanos < FAILURE_DELAY.toNanos()) {
             return;
@@ -378,17 +552,14 @@ final class TransactionAssembler implements RecordHandler {
                         "%s awaits its commit in topic \"%s\"".formatted(queue.describeFirstRecord(), transactionTopic);
             }
         }
-        if (openCommit != null) {
+        if (transaction != null) {
             warning = "transaction %d is incomplete: its topics must have the change counts %s, but have %s"
                     .formatted(
-                            openCommit.transactionId(),
-                            Maps.filterKeys(openCommit.changeCountsByTopic(), tablesByTopic::containsKey),
-                            appliedCounts);
+                            transaction.getCommit().transactionId(),
+                            Maps.filterKeys(transaction.getCommit().changeCountsByTopic(), tablesByTopic::containsKey),
+                            transaction.getAppliedCounts());
         }
-        if (snapshot.needsConfirmation()) {
-            context.reportWarning(
-                    "rows of Debezium's snapshot may still be on their way; once Kafka Connect has committed an offset beyond it, run ALTER SOURCE ... SET (snapshot_delivered = true)");
-        } else if (warning == null) {
+        if (warning == null || (snapshot.needsConfirmation() && transaction == null)) {
             progressNanos = System.nanoTime();
         } else if (idleNanos > WARNING_DELAY.toNanos()) {
             context.reportWarning(warning);

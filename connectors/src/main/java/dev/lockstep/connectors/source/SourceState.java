@@ -16,7 +16,9 @@ import dev.lockstep.plan.catalog.CatalogConnector.Request;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +42,19 @@ public final class SourceState {
     private static final String AWAITS_VERIFICATION = "awaits_verification";
 
     /** A row of {@link ConnectorTable#UNAVAILABLE_TABLES}. */
-    private record Entry(long sourceId, long tableId, boolean isPartial, String reason) {}
+    private record Entry(long sourceId, long tableId, boolean isPartial, String reason) {
+        /** catalog must have been fetched after this entry was read. */
+        boolean isOfDroppedSource(Catalog catalog) {
+            return catalog.getConnectors().stream().noneMatch(connector -> connector.id() == sourceId);
+        }
+    }
 
     private final ConnectorContext context;
     private final CatalogConnector source;
     private final SourceWriter writer;
     private final ChangeDraft draft;
 
-    /** The entries that dropped sources have left for the tables of this mirror. */
+    /** The entries of other sources for the tables of this one. Those of a mirror's tables are of dropped sources. */
     private final List<Entry> inheritedEntries = new ArrayList<>();
 
     private @Nullable String hiddenReason;
@@ -63,7 +70,7 @@ public final class SourceState {
             if (entry.sourceId() == source.id()) {
                 hiddenReason = entry.reason();
                 isPartial = entry.isPartial();
-            } else if (source.isMirror() && source.relationIds().contains((int) entry.tableId())) {
+            } else if (source.relationIds().contains((int) entry.tableId())) {
                 inheritedEntries.add(entry);
             }
         }
@@ -74,11 +81,13 @@ public final class SourceState {
     }
 
     /** Makes the tables of dropped sources available, unless they hold only a part of a snapshot or transaction. */
-    public static void releaseTables(GatewayAccess cluster, Catalog catalog) {
-        Predicate<Entry> isReleasable = entry -> entry.sourceId() < catalog.getNextId()
-                && catalog.getConnectors().stream().noneMatch(connector -> connector.id() == entry.sourceId())
-                && (!entry.isPartial() || catalog.findRelation((int) entry.tableId()) == null);
-        List<Long> sourceIds = readEntries(cluster).stream()
+    public static void releaseTables(GatewayAccess cluster) {
+        List<Entry> entries = readEntries(cluster);
+        Catalog catalog = cluster.fetchCatalog();
+        Predicate<Entry> isReleasable =
+                entry -> !entry.isPartial() || catalog.findRelation((int) entry.tableId()) == null;
+        List<Long> sourceIds = entries.stream()
+                .filter(entry -> entry.isOfDroppedSource(catalog))
                 .filter(isReleasable)
                 .map(Entry::sourceId)
                 .distinct()
@@ -89,6 +98,7 @@ public final class SourceState {
             ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
             ChangeDraft draft = cluster.createDraft(ConnectorTable.UNAVAILABLE_TABLES, builder);
             readEntries(cluster).stream()
+                    .filter(entry -> sourceIds.contains(entry.sourceId()))
                     .filter(isReleasable)
                     .forEach(entry -> Drafts.deleteRow(draft, entry.sourceId(), entry.tableId()));
             GatewayAccess.awaitResult(cluster.gateway().beginTransaction().commit(builder.buildChunk()));
@@ -155,11 +165,30 @@ public final class SourceState {
     /** Makes the tables available with the open transaction, which ends a snapshot or an accepted gap. */
     public void revealTables() {
         source.relationIds().forEach(tableId -> Drafts.deleteRow(draft, (long) source.id(), (long) tableId));
-        inheritedEntries.forEach(entry -> Drafts.deleteRow(draft, entry.sourceId(), entry.tableId()));
+        if (source.isMirror()) {
+            inheritedEntries.forEach(entry -> Drafts.deleteRow(draft, entry.sourceId(), entry.tableId()));
+        }
         writer.removePosition(AWAITS_VERIFICATION);
         writer.removePosition(GAP_REVISION);
         writer.putPosition(ConnectorTable.HANDLED_REVISION, source.getRevision(Request.RETRY));
         hiddenReason = null;
+        isPartial = false;
+    }
+
+    /**
+     * Deletes the entries of the tables that dropped sources have left with a part of their rows, and returns the ids of those tables.
+     * The caller deletes their rows and hides them in the open transaction.
+     */
+    public Set<Integer> takeOverPartialTables() {
+        Catalog catalog = context.getCluster().fetchCatalog();
+        Set<Integer> tableIds = new HashSet<>();
+        for (Entry entry : inheritedEntries) {
+            if (entry.isPartial() && entry.isOfDroppedSource(catalog)) {
+                Drafts.deleteRow(draft, entry.sourceId(), entry.tableId());
+                tableIds.add((int) entry.tableId());
+            }
+        }
+        return tableIds;
     }
 
     /**

@@ -54,6 +54,9 @@ public record CatalogConnector(
     /** The offsets that the last ACCEPT GAP has named, as {@code partition:offset,...}. */
     public static final String ACCEPTED_OFFSETS = "accepted_offsets";
 
+    /** Present if the source's tables are unavailable from its creation until its first snapshot. */
+    public static final String STARTS_HIDDEN = "starts_hidden";
+
     /** What an ALTER asks of a connector. Each ALTER gets the next revision number, and is also a {@code RETRY}. */
     public enum Request {
         RETRY,

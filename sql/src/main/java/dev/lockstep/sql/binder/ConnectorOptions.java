@@ -35,6 +35,7 @@ final class ConnectorOptions {
                             CatalogConnector.INCARNATION_ID,
                             CatalogConnector.RESUME_MILLIS,
                             CatalogConnector.ACCEPTED_OFFSETS,
+                            CatalogConnector.STARTS_HIDDEN,
                             CatalogConnector.DROPPED_SOURCE_ID,
                             CatalogConnector.DROPPED_SOURCE_NAME,
                             CatalogConnector.RETENTION_REVISION),
@@ -43,6 +44,10 @@ final class ConnectorOptions {
 
     private static final ImmutableSet<String> PASSWORD_NAMES = ImmutableSet.of(
             CatalogConnector.PASSWORD, CatalogConnector.ENCRYPTED_PASSWORD, CatalogConnector.PASSWORD_FILE);
+
+    /** The options of a Kafka source that count as true in one of an earlier release, which lacks them. */
+    private static final ImmutableSet<String> CONFIRMATION_NAMES =
+            ImmutableSet.of("all_changes_delivered", "replica_identity_confirmed");
 
     private final Options options;
     private final Map<String, String> values = new HashMap<>();
@@ -77,6 +82,9 @@ final class ConnectorOptions {
     static Map<String, String> alterOptions(
             CatalogConnector connector, Map<String, String> changes, List<String> resetNames) {
         Map<String, String> kept = new HashMap<>(connector.options());
+        if (connector.direction() == Direction.SOURCE && connector.system().equals("kafka")) {
+            CONFIRMATION_NAMES.forEach(name -> kept.putIfAbsent(name, "true"));
+        }
         for (String name : resetNames) {
             if (INTERNAL_NAMES.contains(name) || !(kept.containsKey(name) || PASSWORD_NAMES.contains(name))) {
                 throw Options.createInvalidValue(name, "is not an option of " + connector);
@@ -173,6 +181,7 @@ final class ConnectorOptions {
         takeChoice("atomicity", "transaction", "record");
         takeChoice("snapshot_delivered", "false", "true");
         takeChoice("nulls_preserved", "false", "true");
+        CONFIRMATION_NAMES.forEach(name -> takeChoice(name, "false", "true"));
         takeChoice("unknown_fields", "error", "ignore");
         takeMatching(
                 "schema_registry_url",

@@ -59,6 +59,12 @@ final class KafkaSourceRules {
                     "applies only whole transactions, so it excludes atomicity = record, on_error = reject and allow_compaction");
             checkTopics(source, tables.stream().map(CatalogTable::name).toList());
         }
+        requireOption(
+                !isDebezium || hasValue(source, "all_changes_delivered", "true"),
+                "envelope",
+                "needs every change of a table in its topic, and no record shows what Debezium omits by default. Give it skipped.operations=none"
+                        + " for TRUNCATE, publish partitioned tables with publish_via_partition_root, and copy no INHERITS parent."
+                        + " To confirm that, set all_changes_delivered = true");
     }
 
     /** The saved positions of several topics belong to exactly those topics. */

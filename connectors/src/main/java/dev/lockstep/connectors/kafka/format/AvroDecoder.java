@@ -108,8 +108,10 @@ public final class AvroDecoder implements RecordDecoder {
     }
 
     private static UnaryOperator<JsonNode> findConversion(Schema schema) {
-        String typeName = requireNonNullElse(
-                schema.getProp("logicalType"), requireNonNullElse(schema.getProp("connect.name"), ""));
+        String logicalType = schema.getProp("logicalType");
+        String typeName = logicalType != null && fitsType(logicalType, schema)
+                ? logicalType
+                : requireNonNullElse(schema.getProp("connect.name"), "");
         Object scale = schema.getObjectProp("connect.parameters") instanceof Map<?, ?> parameters
                         && parameters.containsKey("scale")
                 ? parameters.get("scale")
@@ -123,11 +125,30 @@ public final class AvroDecoder implements RecordDecoder {
                 LogicalValues.findConversion(typeName, parsedScale, isBinary), UnaryOperator.identity());
     }
 
+    /** Avro's specification ignores a logical type that is unknown, or annotates another type than its own. */
+    private static boolean fitsType(String logicalType, Schema schema) {
+        Schema.Type type = schema.getType();
+        return switch (logicalType) {
+            case "decimal" -> type == Schema.Type.BYTES || type == Schema.Type.FIXED;
+            case "big-decimal" -> type == Schema.Type.BYTES;
+            case "uuid" -> type == Schema.Type.FIXED && schema.getFixedSize() == 2 * Long.BYTES;
+            case "duration" -> type == Schema.Type.FIXED && schema.getFixedSize() == 3 * Integer.BYTES;
+            case "date", "time-millis" -> type == Schema.Type.INT;
+            default ->
+                type == Schema.Type.LONG && logicalType.matches("time-micros|(local-)?timestamp-(millis|micros|nanos)");
+        };
+    }
+
     private JsonNode readRecord(Schema schema, int depth) throws IOException {
         ObjectNode fields = NODES.objectNode();
         List<JsonNode> substitutes = nullSubstitutes.computeIfAbsent(schema, this::listNullSubstitutes);
         for (Schema.Field field : schema.getFields()) {
             JsonNode value = readValue(field.schema(), depth);
+            if (value.isNull()
+                    && field.schema().isUnion()
+                    && field.schema().getIndexNamed(Schema.Type.ARRAY.getName()) != null) {
+                value = NullArrayNode.INSTANCE;
+            }
             fields.set(
                     field.name(),
                     value.equals(substitutes.get(field.pos())) ? AmbiguousValue.markDefault(value) : value);

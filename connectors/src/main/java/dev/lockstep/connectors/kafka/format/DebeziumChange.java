@@ -4,25 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
+import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The change in one of Debezium's events.
  *
- * @param row the old row of a delete, or else the new one
+ * @param oldRow an object if the event has one. It may have only the replica identity.
+ * @param transactionId 0 if it is unknown
  */
-public record DebeziumChange(Operation operation, JsonNode row, byte @Nullable [] recordKey) {
+public record DebeziumChange(
+        Operation operation, JsonNode oldRow, JsonNode newRow, byte @Nullable [] recordKey, long transactionId) {
     /** Stands for a large value that an update has not changed. */
-    private static final String PLACEHOLDER = "__debezium_unavailable_value";
-    /** The placeholder in columns of text and bytes, and as JSON in arrays of those, of integers and of UUIDs, and in an hstore. */
+    static final String PLACEHOLDER = "__debezium_unavailable_value";
+    /** The placeholder in columns of text and of bytes in any encoding, and as JSON in arrays of those, of integers, dates and UUIDs, and in an hstore. */
     private static final ImmutableSet<String> PLACEHOLDER_TEXTS = listPlaceholderTexts(PLACEHOLDER.getBytes(UTF_8));
 
-    /** A snapshot's rows are inserts. */
     public enum Operation {
+        /** A row of a snapshot. */
+        READ,
         INSERT,
         UPDATE,
         DELETE,
@@ -31,7 +37,8 @@ public record DebeziumChange(Operation operation, JsonNode row, byte @Nullable [
 
     public static DebeziumChange parseEvent(JsonNode event, byte @Nullable [] recordKey) {
         Operation operation = switch (event.path("op").asText()) {
-            case "c", "r" -> Operation.INSERT;
+            case "r" -> Operation.READ;
+            case "c" -> Operation.INSERT;
             case "u" -> Operation.UPDATE;
             case "d" -> Operation.DELETE;
             case "t" -> Operation.TRUNCATE;
@@ -39,26 +46,16 @@ public record DebeziumChange(Operation operation, JsonNode row, byte @Nullable [
                 throw RecordDecoder.createError(
                         "a Debezium event needs \"op\" with c, r, u, d or t, but has op=%.100s", event.get("op"));
         };
-        return new DebeziumChange(operation, event.path(operation == Operation.DELETE ? "before" : "after"), recordKey);
+        return new DebeziumChange(
+                operation,
+                event.path("before"),
+                event.path("after"),
+                recordKey,
+                event.path("source").path("txId").asLong());
     }
 
-    public void writeTo(RowWriter table) {
-        table.checkFirstKey(recordKey);
-        if (operation == Operation.TRUNCATE) {
-            table.deleteAllRows();
-        } else if (operation == Operation.DELETE) {
-            table.deleteRow(row);
-        } else if (!Iterables.any(row, DebeziumChange::isPlaceholder)) {
-            table.insertRow(row);
-        } else if (operation == Operation.UPDATE) {
-            table.updateRow(row, DebeziumChange::isPlaceholder);
-        } else {
-            throw RecordDecoder.createError(
-                    "a new row has %s instead of a value; the upstream table needs REPLICA IDENTITY FULL", PLACEHOLDER);
-        }
-    }
-
-    private static boolean isPlaceholder(JsonNode value) {
+    /** Returns whether a field of the new row stands for an unchanged value. */
+    static boolean isPlaceholder(JsonNode value) {
         return value.isContainerNode()
                 ? value.size() <= PLACEHOLDER.length() && PLACEHOLDER_TEXTS.contains(value.toString())
                 : PLACEHOLDER_TEXTS.contains(value.textValue());
@@ -66,8 +63,14 @@ public record DebeziumChange(Operation operation, JsonNode row, byte @Nullable [
 
     private static ImmutableSet<String> listPlaceholderTexts(byte[] bytes) {
         String hex = "\\x" + HexFormat.of().formatHex(bytes);
+        String base64 = Base64.getEncoder().encodeToString(bytes);
         return ImmutableSet.of(
                 PLACEHOLDER,
+                base64,
+                "[\"%s\"]".formatted(base64),
+                Bytes.asList(bytes).stream()
+                        .map(day -> "\"%s\"".formatted(LocalDate.ofEpochDay(day.longValue())))
+                        .collect(Collectors.joining(",", "[", "]")),
                 hex,
                 "[\"%s\"]".formatted(PLACEHOLDER),
                 "[\"\\%s\"]".formatted(hex),

@@ -16,7 +16,9 @@ import dev.lockstep.change.json.JsonInput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -110,18 +112,24 @@ public final class JsonDecoder implements RecordDecoder {
 
     private @Nullable UnaryOperator<JsonNode> compileFields(JsonNode fields) {
         Map<String, UnaryOperator<JsonNode>> conversions = new HashMap<>();
+        Set<String> arrayNames = new HashSet<>();
         for (JsonNode field : fields) {
+            if (field.path("type").asText().equals("array")) {
+                arrayNames.add(field.path("field").asText());
+            }
             UnaryOperator<JsonNode> conversion = compileSchema(field);
             if (conversion != null) {
                 conversions.put(field.path("field").asText(), conversion);
             }
         }
-        return conversions.isEmpty()
+        return conversions.isEmpty() && arrayNames.isEmpty()
                 ? null
                 : value -> {
                     value.properties()
-                            .forEach(field ->
-                                    field.setValue(convertValue(conversions.get(field.getKey()), field.getValue())));
+                            .forEach(field -> field.setValue(
+                                    field.getValue().isNull() && arrayNames.contains(field.getKey())
+                                            ? NullArrayNode.INSTANCE
+                                            : convertValue(conversions.get(field.getKey()), field.getValue())));
                     return value;
                 };
     }

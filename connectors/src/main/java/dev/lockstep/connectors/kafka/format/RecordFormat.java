@@ -36,6 +36,16 @@ public final class RecordFormat implements AutoCloseable {
                 context.getOption("unknown_fields").equals("ignore"));
     }
 
+    public DebeziumWriter createDebeziumWriter(CatalogTable table, String topic, SourceWriter writer) {
+        return new DebeziumWriter(
+                table,
+                topic,
+                createRowWriter(table, writer),
+                createDecoder(),
+                writer,
+                Boolean.parseBoolean(context.getOption("replica_identity_confirmed", "true")));
+    }
+
     @Override
     public void close() {
         if (registry != null) {

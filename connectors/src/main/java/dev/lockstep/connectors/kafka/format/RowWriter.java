@@ -1,10 +1,10 @@
 package dev.lockstep.connectors.kafka.format;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.json.JsonTable;
@@ -14,12 +14,10 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.CatalogTable;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Adds decoded rows to the open transaction, as changes of one table. A LockstepException means that a row does not fit the table. */
@@ -29,7 +27,6 @@ public final class RowWriter {
     private final JsonTable columns;
     private final RecordDecoder keyDecoder;
     private final boolean ignoresUnknownFields;
-    private boolean isKeyChecked;
 
     RowWriter(CatalogTable table, SourceWriter writer, RecordDecoder keyDecoder, boolean ignoresUnknownFields) {
         this.table = table.definition();
@@ -37,6 +34,23 @@ public final class RowWriter {
         this.columns = new JsonTable(new TargetTable(table.definition(), table.defaults()), writer.getBuilder());
         this.keyDecoder = keyDecoder;
         this.ignoresUnknownFields = ignoresUnknownFields;
+    }
+
+    @Nullable
+    Integer findColumnIndex(String fieldName) {
+        return columns.findColumnIndex(fieldName);
+    }
+
+    /** Returns the texts of row's key fields, by column index. */
+    Map<Integer, String> getKey(JsonNode row) {
+        Map<Integer, String> key = new TreeMap<>();
+        for (Map.Entry<String, JsonNode> field : row.properties()) {
+            Integer column = columns.findColumnIndex(field.getKey());
+            if (column != null && table.primaryKey().contains(column)) {
+                key.put(column, field.getValue().toString());
+            }
+        }
+        return key;
     }
 
     /** Inserts row, in place of any row with its primary key. */
@@ -92,35 +106,8 @@ public final class RowWriter {
         writer.sendIfFull();
     }
 
-    public void deleteAllRows() {
+    void deleteAllRows() {
         writer.getBuilder().addChange(ChangeShape.forDeleteWhere(table, Expressions.TRUE));
-    }
-
-    /** Throws if the first record's key has other fields than the primary key. A key in another format says nothing. */
-    void checkFirstKey(byte @Nullable [] recordKey) {
-        if (isKeyChecked || recordKey == null) {
-            return;
-        }
-        List<String> names;
-        try {
-            names = keyDecoder
-                    .decodeBytes(recordKey)
-                    .propertyStream()
-                    .map(Map.Entry::getKey)
-                    .toList();
-        } catch (LockstepException _) {
-            names = List.of();
-        }
-        if (!names.isEmpty()
-                && !names.stream()
-                        .map(name -> requireNonNullElse(columns.findColumnIndex(name), -1))
-                        .collect(Collectors.toSet())
-                        .equals(new HashSet<>(table.primaryKey()))) {
-            throw RecordDecoder.createError(
-                    "the record's key has the fields %s, which are not the primary key of table \"%s\"",
-                    names, table.name());
-        }
-        isKeyChecked = true;
     }
 
     /** Returns the number of values that it has put. roleFinder gets a column's index and value, and returns null to omit it. */
@@ -158,7 +145,14 @@ public final class RowWriter {
     }
 
     /** An object or array becomes its JSON text. */
-    private void putValue(ChangeDraft.Role role, int column, JsonNode value) {
+    private void putValue(ChangeDraft.Role role, int column, JsonNode decoded) {
+        JsonNode value = switch (table.columns().get(column).type().kind()) {
+            // Avro promotes a float to the double of the same value, which the float's shortest text does not denote.
+            case DOUBLE -> decoded.isFloat() ? DoubleNode.valueOf(decoded.doubleValue()) : decoded;
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                decoded.isTextual() ? new TextNode(LogicalValues.convertIsoYear(decoded.textValue())) : decoded;
+            default -> decoded;
+        };
         char[] text = (value.isContainerNode() ? value.toString() : value.asText()).toCharArray();
         columns.putValue(
                 role, column, value.isContainerNode() ? JsonToken.VALUE_STRING : value.asToken(), text, 0, text.length);

@@ -60,6 +60,21 @@ final class RecordDecoderTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'type':'string','logicalType':'decimal','precision':9}           | 0831323334               | 1234
+            {'type':'string','logicalType':'date'}                            | 0278                     | x
+            {'type':'bytes','logicalType':'uuid'}                             | 0201                     | \\x01
+            {'type':'bytes','logicalType':'decimal','precision':20,'scale':10}| 0200                     | 0.0000000000
+            {'type':'bytes','logicalType':'big-decimal'}                      | 06027b04                 | 1.23
+            {'type':'fixed','name':'D','size':12,'logicalType':'duration'}    | 0100000002000000dc050000 | P1M2DT1.500S
+            """)
+    void convertsOnlyTheLogicalTypesThatFit(String schema, String hex, String expectedText) {
+        assertThat(decodeAvro(parseSchema(schema), HexFormat.of().parseHex("0000000001" + hex))
+                        .asText())
+                .isEqualTo(expectedText);
+    }
+
     @Test
     void keepsTheSignOfZero() {
         String text = "[-0.0,-0.00,-0,0.0,0,-0.5]";

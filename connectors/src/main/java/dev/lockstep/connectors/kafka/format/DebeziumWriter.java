@@ -1,0 +1,121 @@
+package dev.lockstep.connectors.kafka.format;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.connectors.kafka.format.DebeziumChange.Operation;
+import dev.lockstep.connectors.source.PositionStore;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.plan.catalog.CatalogTable;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Adds Debezium's changes of one table to the open transaction. A LockstepException means that a change does not fit the table. */
+public final class DebeziumWriter {
+    private final TableDefinition table;
+    private final RowWriter rows;
+    private final RecordDecoder keyDecoder;
+    private final SnapshotColumns snapshotColumns;
+    private final @Nullable ReplicaIdentityCheck identityCheck;
+
+    DebeziumWriter(
+            CatalogTable table,
+            String topic,
+            RowWriter rows,
+            RecordDecoder keyDecoder,
+            PositionStore positions,
+            boolean isIdentityConfirmed) {
+        this.table = table.definition();
+        this.rows = rows;
+        this.keyDecoder = keyDecoder;
+        snapshotColumns = new SnapshotColumns(this.table, topic, positions);
+        identityCheck = isIdentityConfirmed ? null : new ReplicaIdentityCheck(table, rows);
+    }
+
+    public TableDefinition getTable() {
+        return table;
+    }
+
+    public void deleteAllRows() {
+        rows.deleteAllRows();
+    }
+
+    public void writeChange(DebeziumChange change) {
+        checkRecordKey(change.recordKey());
+        // Debezium turns the update of a key into a delete and an insert only if the upstream table has that key.
+        if (change.operation() == Operation.UPDATE
+                && change.recordKey() == null
+                && change.oldRow().isObject()
+                && !rows.getKey(change.oldRow()).equals(rows.getKey(change.newRow()))) {
+            for (Operation operation : List.of(Operation.DELETE, Operation.INSERT)) {
+                writeChange(
+                        new DebeziumChange(operation, change.oldRow(), change.newRow(), null, change.transactionId()));
+            }
+            return;
+        }
+        if (identityCheck != null) {
+            identityCheck.checkChange(change);
+        }
+        switch (change.operation()) {
+            case TRUNCATE -> rows.deleteAllRows();
+            case DELETE -> rows.deleteRow(change.oldRow());
+            case READ, INSERT, UPDATE -> writeNewRow(change);
+        }
+    }
+
+    private void writeNewRow(DebeziumChange change) {
+        BitSet columns = new BitSet();
+        boolean hasPlaceholder = false;
+        for (Map.Entry<String, JsonNode> field : change.newRow().properties()) {
+            Integer column = rows.findColumnIndex(field.getKey());
+            if (column != null) {
+                columns.set(column);
+                hasPlaceholder |= DebeziumChange.isPlaceholder(field.getValue());
+            }
+        }
+        if (change.operation() == Operation.READ) {
+            snapshotColumns.addColumns(columns);
+        } else if (change.newRow().isObject()) {
+            snapshotColumns.checkColumns(columns);
+        }
+        if (!hasPlaceholder) {
+            rows.insertRow(change.newRow());
+        } else if (change.operation() == Operation.UPDATE) {
+            rows.updateRow(change.newRow(), DebeziumChange::isPlaceholder);
+        } else {
+            throw RecordDecoder.createError(
+                    "a new row has %s instead of a value; the upstream table needs REPLICA IDENTITY FULL",
+                    DebeziumChange.PLACEHOLDER);
+        }
+    }
+
+    /** Throws if recordKey has other fields than the primary key. A key in another format says nothing. */
+    private void checkRecordKey(byte @Nullable [] recordKey) {
+        List<String> names;
+        try {
+            names = recordKey == null
+                    ? List.of()
+                    : keyDecoder
+                            .decodeBytes(recordKey)
+                            .propertyStream()
+                            .map(Map.Entry::getKey)
+                            .toList();
+        } catch (LockstepException _) {
+            return;
+        }
+        if (!names.isEmpty()
+                && !names.stream()
+                        .map(name -> requireNonNullElse(rows.findColumnIndex(name), -1))
+                        .collect(Collectors.toSet())
+                        .equals(Set.copyOf(table.primaryKey()))) {
+            throw RecordDecoder.createError(
+                    "the record's key has the fields %s, which are not the primary key of table \"%s\"",
+                    names, table.name());
+        }
+    }
+}

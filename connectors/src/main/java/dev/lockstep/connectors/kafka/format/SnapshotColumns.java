@@ -1,0 +1,48 @@
+package dev.lockstep.connectors.kafka.format;
+
+import dev.lockstep.connectors.source.PositionStore;
+import dev.lockstep.core.TableDefinition;
+import java.util.BitSet;
+
+/**
+ * The columns of a table for which Debezium's snapshots had values. A change without one of them would replace its value by the
+ * default. PostgreSQL streams no generated column.
+ */
+final class SnapshotColumns {
+    private final TableDefinition table;
+    private final String topic;
+    private final PositionStore positions;
+    private final BitSet columns = new BitSet();
+
+    SnapshotColumns(TableDefinition table, String topic, PositionStore positions) {
+        this.table = table;
+        this.topic = topic;
+        this.positions = positions;
+        table.listVisibleColumns()
+                .forEach(column -> columns.set(column, positions.getPosition(formatName(column)) != null));
+    }
+
+    /** Saves the columns of a snapshot's row with the open transaction. */
+    void addColumns(BitSet rowColumns) {
+        rowColumns.stream()
+                .filter(column -> !columns.get(column))
+                .forEach(column -> positions.putPosition(formatName(column), 1));
+        columns.or(rowColumns);
+    }
+
+    /** Throws if the new row of a change lacks one of the columns. */
+    void checkColumns(BitSet rowColumns) {
+        for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+            if (!rowColumns.get(column)) {
+                throw RecordDecoder.createError(
+                        "the change lacks column \"%s\", which the snapshot had, so that is generated or dropped upstream;"
+                                + " drop it from table \"%s\", and set unknown_fields = ignore",
+                        table.columns().get(column).name(), table.name());
+            }
+        }
+    }
+
+    private String formatName(int column) {
+        return "snapshot column %s in %s".formatted(table.columns().get(column).name(), topic);
+    }
+}

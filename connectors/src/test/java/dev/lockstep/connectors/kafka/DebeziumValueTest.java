@@ -1,0 +1,166 @@
+package dev.lockstep.connectors.kafka;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.connectors.ConnectorCluster;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Debezium's events of one table, which a source applies one by one. */
+@Timeout(300)
+final class DebeziumValueTest {
+    private static final ConnectorCluster CLUSTER = ConnectorCluster.getShared();
+    private static final String PLACEHOLDER = "__debezium_unavailable_value";
+
+    private final String name = "events_" + UUID.randomUUID().toString().replace("-", "");
+    private FakeBroker broker;
+
+    @BeforeEach
+    void startBroker() throws IOException {
+        broker = new FakeBroker();
+    }
+
+    @AfterEach
+    void stopBroker() throws IOException {
+        CLUSTER.execute("DROP TABLE IF EXISTS %s CASCADE".formatted(name));
+        broker.close();
+    }
+
+    @Test
+    void refusesASourceUntilDebeziumsSettingsAreConfirmed() {
+        assertThatThrownBy(() -> CLUSTER.execute("""
+                        CREATE TABLE %1$s (id int PRIMARY KEY);
+                        CREATE SOURCE %1$s FROM kafka INTO %1$s WITH (bootstrap_servers = '127.0.0.1:%2$d', topic = t, format = json,
+                            envelope = debezium, atomicity = record)""".formatted(name, broker.getPort())))
+                .hasMessageContainingAll("skipped.operations=none", "publish_via_partition_root");
+    }
+
+    @Test
+    void keepsInfiniteValuesAndExtendedYears() {
+        String fields = """
+                {'field':'day','type':'int32','name':'io.debezium.time.Date'},
+                {'field':'label','type':'int32','name':'io.debezium.time.Date'},
+                {'field':'sent','type':'int64','name':'io.debezium.time.MicroTimestamp'}""";
+        long dayBeforeChrist = LocalDate.of(-43, 3, 15).toEpochDay();
+        createSource(
+                "(id int PRIMARY KEY, day date, label text, sent timestamp)",
+                addSchema(
+                        fields,
+                        "{'op':'c','after':{'id':1,'day':2146033979,'label':-2147472691,'sent':%d}}"
+                                .formatted(Long.MIN_VALUE)),
+                addSchema(
+                        fields,
+                        "{'op':'c','after':{'id':2,'day':%1$d,'label':%1$d,'sent':%2$d}}"
+                                .formatted(dayBeforeChrist, dayBeforeChrist * 86_400_000_000L)),
+                "{'op':'c','after':{'id':3,'day':'-5877611-06-22Z','sent':'+292278994-08-16T23:00:00Z','label':''}}",
+                "{'op':'c','after':{'id':4,'day':'0000-01-02Z','sent':'+12000-01-01T01:00:00Z','label':''}}");
+
+        waitForRows(
+                "1|infinity|-infinity|-infinity",
+                "2|0044-03-15 BC|0044-03-15 BC|0044-03-15 00:00:00 BC",
+                "3|-infinity||infinity",
+                "4|0001-01-02 BC||12000-01-01 01:00:00");
+    }
+
+    @Test
+    void keepsAValueForEachFormOfThePlaceholder() {
+        String days = PLACEHOLDER.chars().mapToObj(Integer::toString).collect(Collectors.joining(","));
+        createSource(
+                "(id int PRIMARY KEY, revision int, body text)",
+                "{'op':'c','after':{'id':1,'revision':1,'body':'old','ignored':'%s'}}".formatted(PLACEHOLDER),
+                "{'op':'u','after':{'id':1,'revision':2,'body':'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=='}}",
+                "{'op':'u','after':{'id':1,'revision':3,'body':['X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==']}}",
+                addSchema(
+                        "{'field':'body','type':'array','items':{'type':'int32','name':'io.debezium.time.Date'}}",
+                        "{'op':'u','after':{'id':1,'revision':4,'body':[%s]}}".formatted(days)));
+
+        waitForRows("1|4|old");
+    }
+
+    @Test
+    void movesTheRowOfATableWithoutAnUpstreamKey() {
+        createSource(
+                "(id int PRIMARY KEY, amount int)",
+                "{'op':'r','after':{'id':1,'amount':5}}",
+                "{'op':'u','before':{'id':1,'amount':5},'after':{'id':2,'amount':5}}");
+
+        waitForRows("2|5");
+    }
+
+    @Test
+    void stopsAtAChangeWithoutAColumnOfTheSnapshot() {
+        createSource(
+                "(id int PRIMARY KEY, amount int, doubled int)",
+                "{'op':'r','after':{'id':1,'amount':1,'doubled':2}}",
+                "{'op':'u','after':{'id':1,'amount':2}}");
+        waitForError("lacks column \"doubled\"");
+
+        CLUSTER.execute("ALTER TABLE %s DROP COLUMN doubled".formatted(name));
+
+        waitForRows("1|2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'op':'d','before':{'id':0,'body':'other'}}                      | USING INDEX
+            {'op':'d','before':{'id':1,'body':'other'},'source':{'txId':7}}  | may have had two rows
+            {'op':'u','after':{'id':1,'body':null}}                          | unchanged large one
+            {'op':'u','after':{'id':1,'body':'__debezium_unavailable_value'}}| may have expired
+            """)
+    void stopsAtAnAmbiguousChangeUntilTheIdentityIsConfirmed(String event, String expectedError) {
+        createSource(
+                "(id int PRIMARY KEY, body text, sent timestamptz DEFAULT now()) WITH (retention = '1 day', retention_column = sent)",
+                "{'op':'c','after':{'id':1,'body':'old'},'source':{'txId':7}}",
+                addSchema("{'field':'body','type':'array','items':{'type':'float64'}}", event),
+                "{'op':'c','after':{'id':2,'body':'last'}}");
+        waitForError(expectedError);
+
+        CLUSTER.execute("ALTER SOURCE %s SET (replica_identity_confirmed = true)".formatted(name));
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT body FROM %s WHERE id = 2".formatted(name)))
+                .containsExactly("last"));
+    }
+
+    private static String addSchema(String rowFields, String event) {
+        return "{'schema':{'type':'struct','fields':[{'field':'after','type':'struct','fields':[%s]}]},'payload':%s}"
+                .formatted(rowFields, event);
+    }
+
+    private void createSource(String tableDefinition, String... events) {
+        broker.setState(new FakeBroker.State(
+                List.of(broker),
+                0,
+                Arrays.stream(events).map(event -> event.replace('\'', '"')).toList()));
+        CLUSTER.execute("""
+                CREATE TABLE %1$s %2$s;
+                CREATE SOURCE %1$s FROM kafka INTO %1$s WITH (bootstrap_servers = '127.0.0.1:%3$d', topic = %4$s, format = json, envelope = debezium,
+                    atomicity = record, nulls_preserved = true, all_changes_delivered = true, unknown_fields = ignore)""".formatted(name, tableDefinition, broker.getPort(), FakeBroker.TOPIC));
+    }
+
+    private void waitForRows(String... expectedRows) {
+        waitUntil(() -> assertThat(CLUSTER.queryRows("TABLE " + name))
+                .as(this::fetchLastError)
+                .containsExactlyInAnyOrder(expectedRows));
+    }
+
+    private void waitForError(String expectedError) {
+        waitUntil(() -> assertThat(fetchLastError()).contains(expectedError));
+    }
+
+    private String fetchLastError() {
+        return String.join(
+                "", CLUSTER.queryRows("SELECT last_error FROM lockstep.connectors WHERE name = '%s'".formatted(name)));
+    }
+}
