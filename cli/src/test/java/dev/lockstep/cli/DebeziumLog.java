@@ -25,11 +25,16 @@ final class DebeziumLog {
         this.prefix = prefix;
     }
 
-    /** Creates the topics, the tables {@code PREFIX_a} and {@code PREFIX_b}, and the source {@code PREFIX}. */
-    void createSource(KafkaBroker broker, Database lockstep) throws Exception {
+    void createTopics(KafkaBroker broker) throws Exception {
         broker.createTopic(prefix + ".transaction", 1);
         for (String table : List.of("a", "b")) {
             broker.createTopic(prefix + ".public." + table, PARTITION_COUNT);
+        }
+    }
+
+    /** Creates the tables {@code PREFIX_a} and {@code PREFIX_b}, and the source {@code PREFIX}. */
+    void createSource(KafkaBroker broker, Database lockstep) throws Exception {
+        for (String table : List.of("a", "b")) {
             lockstep.execute("CREATE TABLE %s_%s (id int PRIMARY KEY, amount int)".formatted(prefix, table));
         }
         lockstep.execute("""

@@ -18,6 +18,9 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -293,6 +296,23 @@ final class KafkaFormatsIT extends KafkaFixture {
     }
 
     @Test
+    void reportsRecordsThatWereDeletedBeforeTheFirstStart() throws Exception {
+        DebeziumLog log = new DebeziumLog("trimmed");
+        log.createTopics(broker);
+        log.addSnapshotRow("a", 0, "first").addSnapshotRow("a", 3, "last").sendRecords(broker);
+        try (Admin admin = broker.createAdmin()) {
+            admin.deleteRecords(Map.of(new TopicPartition("trimmed.public.a", 0), RecordsToDelete.beforeOffset(1)))
+                    .all()
+                    .get();
+        }
+
+        log.createSource(broker, lockstep);
+
+        acceptGap("trimmed", "has lost the unread offsets 0 to 0");
+        lockstep.waitForRows("TABLE trimmed_a", List.of("3|0"));
+    }
+
+    @Test
     void reportsAChangeWithoutACommitAndARestoredUpstream() throws Exception {
         DebeziumLog log = createSource("lossy");
         log.addChange("a", 0, 1).addCommit().records.removeLast();
@@ -379,6 +399,7 @@ final class KafkaFormatsIT extends KafkaFixture {
 
     private static DebeziumLog createSource(String name) throws Exception {
         DebeziumLog log = new DebeziumLog(name);
+        log.createTopics(broker);
         log.createSource(broker, lockstep);
         return log;
     }

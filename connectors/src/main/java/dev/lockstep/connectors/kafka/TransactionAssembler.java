@@ -258,7 +258,8 @@ final class TransactionAssembler implements RecordHandler {
     /** Returns the queue with the earliest row of a snapshot after the current one, if any. */
     private @Nullable PartitionQueue findNextSnapshot() {
         return tableQueues.values().stream()
-                .filter(queue -> queue.peekSnapshotRow() instanceof SnapshotRow row && !snapshot.isCurrentRow(row, requireNonNull(commitQueue)))
+                .filter(queue -> queue.peekSnapshotRow() != null
+                        && !snapshot.isCurrentRow(getFirstRow(queue), requireNonNull(commitQueue)))
                 .min(Comparator.comparing(
                         TransactionAssembler::getFirstRow,
                         Comparator.comparingLong(SnapshotRow::recordMillis).thenComparingLong(SnapshotRow::lsn)))
@@ -281,7 +282,8 @@ final class TransactionAssembler implements RecordHandler {
         Map<TopicPartition, Long> endOffsets = nextSnapshotEndOffsets;
         PartitionQueue commits = requireNonNull(commitQueue);
         SnapshotRow row = getFirstRow(queue);
-        if (commits.awaitsFetch() || !queuesByCursor.values().stream().allMatch(other -> other.hasEventOrReached(endOffsets))
+        if (commits.awaitsFetch()
+                || !queuesByCursor.values().stream().allMatch(other -> other.hasEventOrReached(endOffsets))
                 || (transaction == null && commits.peekEvent() instanceof Commit next && row.followsCommit(next))) {
             return false;
         }
@@ -292,7 +294,9 @@ final class TransactionAssembler implements RecordHandler {
             tablesByTopic.values().forEach(DebeziumWriter::deleteAllRows);
             startLaterSnapshot(row);
         } else {
-            throw saveGap(queue.describeSnapshotRow(), "is of a new snapshot, so Debezium may have missed changes, and deleted rows would stay",
+            throw saveGap(
+                    queue.describeSnapshotRow(),
+                    "is of a new snapshot, so Debezium may have missed changes, and deleted rows would stay",
                     () -> {
                         snapshot.markGap();
                         startLaterSnapshot(row);
@@ -311,7 +315,9 @@ final class TransactionAssembler implements RecordHandler {
                 target.deleteAllRows();
             } else if (!snapshot.followsGap()
                     && new TableScan(context.getCluster(), table, "true", table.primaryKey()).fetchBatch() != null) {
-                throw saveGap(queue.describeSnapshotRow(), "begins a snapshot, but table \"%s\" has rows, which would stay even if the upstream lacks them"
+                throw saveGap(
+                        queue.describeSnapshotRow(),
+                        "begins a snapshot, but table \"%s\" has rows, which would stay even if the upstream lacks them"
                                 .formatted(table.name()),
                         snapshot::markGap);
             }
@@ -360,7 +366,9 @@ final class TransactionAssembler implements RecordHandler {
         long restartMillis = positions.getPosition(RESTART_TIME_NAME);
         boolean isNew = commit.lsn() > appliedChanges.getCommitLsn();
         if (!isNew && commit.timeMillis() > appliedChanges.getCommitTimeMillis()) {
-            throw saveGap(requireNonNull(commitQueue).describeFirstRecord(), "is a new commit at an old LSN, so the upstream database was restored or replaced",
+            throw saveGap(
+                    requireNonNull(commitQueue).describeFirstRecord(),
+                    "is a new commit at an old LSN, so the upstream database was restored or replaced",
                     () -> appliedChanges.clearLsns(tableQueues.values()));
         }
         // Debezium passes the transactions before its stored position as empty ones, which resets its counters.
@@ -485,13 +493,15 @@ final class TransactionAssembler implements RecordHandler {
         if (change.commitMillis() > commitMillis) {
             return false;
         }
-        boolean isRepeated = transaction != null
-                        && change.transactionId() == transaction.getCommit().transactionId()
+        boolean isRepeated = (transaction != null
+                        && change.transactionId() == transaction.getCommit().transactionId())
                 ? transaction.getResumedTransaction() == null
                         && change.order() <= transaction.getAppliedCount(queue.getTopic())
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
         if (isRepeated && !appliedChanges.includesChange(queue, change)) {
-            throw saveGap(queue.describeFirstRecord(), "is a change of transaction %d that no record of topic \"%s\" has counted"
+            throw saveGap(
+                    queue.describeFirstRecord(),
+                    "is a change of transaction %d that no record of topic \"%s\" has counted"
                             .formatted(change.transactionId(), transactionTopic),
                     () -> appliedChanges.skipChanges(tableQueues.get(queue.getTopic()), commitLsn));
         }

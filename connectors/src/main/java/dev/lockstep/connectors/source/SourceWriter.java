@@ -17,6 +17,7 @@ import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.gateway.read.SourceFreshness;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.CatalogConnector.Request;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.time.Duration;
@@ -143,10 +144,13 @@ public final class SourceWriter implements PositionStore, AutoCloseable {
         }
     }
 
-    /** Makes the unsent transactions and all later ones fail if the source differs from definition when they are saved. */
+    /** Makes the unsent transactions and all later ones fail if the source has another revision than definition when they are saved. */
     public void requireUnaltered(CatalogConnector definition) {
         catalogCheck = catalogCheck.andThen(catalog -> {
-            if (!definition.equals(catalog.findConnector(definition.name()))) {
+            CatalogConnector current = catalog.findConnector(definition.name());
+            if (current == null
+                    || current.id() != definition.id()
+                    || current.getRevision(Request.RETRY) != definition.getRevision(Request.RETRY)) {
                 throw new LockstepException(ErrorCode.UNAVAILABLE, "the connector was altered or dropped");
             }
         });

@@ -84,8 +84,11 @@ final class SavedGapTest extends KafkaFixture {
     void continuesInAnotherIncarnationAfterARecordedDeletion() {
         leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(2), 2));
         waitForPosition("deleted offset of 0");
-        CatalogConnector resumed =
-                CLUSTER.getCatalog().findConnector(name).withOption(CatalogConnector.INCARNATION_ID, "7");
+        // A source writes only at the catalog's revision, which stopSource raises.
+        CatalogConnector resumed = CLUSTER.getCatalog()
+                .findConnector(name)
+                .withOption(CatalogConnector.INCARNATION_ID, "7")
+                .withNextRevision(CatalogConnector.Request.RETRY.getOptionName());
         stopSource();
         leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(3), 2));
         ConnectorContext context = new ConnectorContext(

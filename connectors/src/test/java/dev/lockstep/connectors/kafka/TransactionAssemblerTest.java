@@ -4,6 +4,7 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.connectors.kafka.DebeziumHistory.KafkaRecord;
 import dev.lockstep.connectors.kafka.DebeziumHistory.LaterSnapshot;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import java.util.List;
@@ -98,6 +99,20 @@ final class TransactionAssemblerTest {
             source.startAttempt();
 
             assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("_b\" has rows");
+        }
+    }
+
+    @Test
+    void stopsAtAnotherKeyAfterTheFirstRecord() {
+        List<KafkaRecord> records = new DebeziumHistory(new Random(1), LaterSnapshot.NONE).records;
+        KafkaRecord first = records.getFirst();
+        records.add(
+                1, new KafkaRecord(first.partition(), first.timeMillis(), "{\"id\":1,\"amount\":0}", first.value()));
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE)) {
+            source.addRecords(records);
+            source.startAttempt();
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("which are not the primary key");
         }
     }
 

@@ -59,7 +59,8 @@ final class ConnectorBinder {
             }
         }
         checkRelations(catalog, connector);
-        if (connector.isMirror() || !connector.getListOption("transaction_topic").isEmpty()) {
+        if (connector.isMirror()
+                || !connector.getListOption("transaction_topic").isEmpty()) {
             connector = connector.withOption(CatalogConnector.STARTS_HIDDEN, "true");
         }
         return extended.buildNextVersion().putConnector(ConnectorActivation.CREATE.markConnector(connector));

@@ -1,0 +1,15 @@
+# W423: with Debezium's default, a TRUNCATE leaves a source wrong
+
+**Found by** an independent model-run audit of the documented caveats.
+
+**How it showed.** A total was 105 instead of 5, and the source `running`.
+
+**Cause.** Debezium skips truncations unless it has `skipped.operations=none`. A transaction that also inserts leaves no trace of one.
+
+**Fix.** `envelope = debezium` is refused until `all_changes_delivered = true` confirms the setting. Sources of earlier releases count as confirmed.
+
+**Rejected.** Stopping at an END record without events: it misses that transaction, and stops at others.
+
+**Cost.** Existing `CREATE SOURCE` statements need the option.
+
+**Test.** `DebeziumValueTest.refusesASourceUntilDebeziumsSettingsAreConfirmed`.
