@@ -12,6 +12,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.TimestampRecord;
@@ -101,10 +102,18 @@ public final class RestorePoint {
                 .toList();
     }
 
-    /** Returns whether a cluster's log ends at this point. */
-    boolean isReachedBy(ArchiveProtocol.ClusterState cluster) {
-        return cluster.latestTimestamp() == getTimestamp()
-                && cluster.history().containsCursor(state.getHistory().createCursor(getTimestamp()));
+    Archive getArchive() {
+        return archive;
+    }
+
+    boolean hasClusterId(long clusterId) {
+        return base.clusterId() == clusterId;
+    }
+
+    /** Returns whether {@code timestamp} of a cluster with {@code history} is this point. */
+    boolean isReachedBy(ClusterHistory history, long timestamp) {
+        return timestamp == getTimestamp()
+                && history.containsCursor(state.getHistory().createCursor(timestamp));
     }
 
     /** Returns the default pool's newest seal up to this point. */

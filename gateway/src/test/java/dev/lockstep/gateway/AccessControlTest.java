@@ -16,6 +16,7 @@ import dev.lockstep.gateway.access.Tokens;
 import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.SecretCipher;
 import dev.lockstep.transport.tls.ClusterCertificates;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -179,12 +180,12 @@ class AccessControlTest {
     void refusesExpiredAndAlteredTokens() {
         Catalog catalog = cluster.gateways.getFirst().getCachedCatalog();
         CatalogUser owner = catalog.findUser(user);
-        String[] token =
-                Tokens.createToken(owner, Principal.Scope.READ, List.of(), 2000).split("\\.");
-        String[] wider =
-                Tokens.createToken(owner, Principal.Scope.ALL, List.of(), 2000).split("\\.");
+        String[] token = Tokens.createToken(owner, Principal.Scope.READ, List.of(), 2000, SecretCipher.EPHEMERAL)
+                .split("\\.");
+        String[] wider = Tokens.createToken(owner, Principal.Scope.ALL, List.of(), 2000, SecretCipher.EPHEMERAL)
+                .split("\\.");
 
-        assertThat(Tokens.verifyToken(token[0] + "." + token[1], catalog, 1999))
+        assertThat(Tokens.verifyToken(token[0] + "." + token[1], catalog, 1999, SecretCipher.EPHEMERAL))
                 .extracting(
                         Principal::userName,
                         Principal::scope,
@@ -192,9 +193,15 @@ class AccessControlTest {
                         caller -> caller.token().expiryMillis())
                 .containsExactly(user, Principal.Scope.READ, List.of(), 2000L);
         assertFailsWith(
-                ErrorCode.AUTHENTICATION_FAILED, () -> Tokens.verifyToken(token[0] + "." + token[1], catalog, 2000));
+                ErrorCode.AUTHENTICATION_FAILED,
+                () -> Tokens.verifyToken(token[0] + "." + token[1], catalog, 2000, SecretCipher.EPHEMERAL));
         assertFailsWith(
-                ErrorCode.AUTHENTICATION_FAILED, () -> Tokens.verifyToken(wider[0] + "." + token[1], catalog, 1999));
+                ErrorCode.AUTHENTICATION_FAILED,
+                () -> Tokens.verifyToken(wider[0] + "." + token[1], catalog, 1999, SecretCipher.EPHEMERAL));
+        assertFailsWith(
+                ErrorCode.AUTHENTICATION_FAILED,
+                () -> Tokens.verifyToken(
+                        token[0] + "." + token[1], catalog, 1999, new SecretCipher("that of a restored copy")));
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.access.Tokens;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.SecretCipher;
 import dev.lockstep.query.Snapshot;
 import java.io.IOException;
 import java.util.List;
@@ -119,16 +120,19 @@ class CredentialLifetimeTest {
     }
 
     private Catalog revokeToken(Catalog catalog, long expiryMillis, long timestamp) {
-        String token = Tokens.createToken(catalog.findUser(name), Principal.Scope.READ, List.of(), expiryMillis);
-        return Tokens.revokeToken(Tokens.verifyToken(token, catalog, timestamp), new Snapshot(timestamp, catalog));
+        String token = Tokens.createToken(
+                catalog.findUser(name), Principal.Scope.READ, List.of(), expiryMillis, SecretCipher.EPHEMERAL);
+        return Tokens.revokeToken(
+                Tokens.verifyToken(token, catalog, timestamp, SecretCipher.EPHEMERAL),
+                new Snapshot(timestamp, catalog));
     }
 
     @Test
     void createsDistinctTokensForEqualRequests() {
         CatalogUser user = gateway.fetchStrictSnapshot().join().catalog().findUser(name);
 
-        assertThat(Tokens.createToken(user, Principal.Scope.READ, List.of(), 2000))
-                .isNotEqualTo(Tokens.createToken(user, Principal.Scope.READ, List.of(), 2000));
+        assertThat(Tokens.createToken(user, Principal.Scope.READ, List.of(), 2000, SecretCipher.EPHEMERAL))
+                .isNotEqualTo(Tokens.createToken(user, Principal.Scope.READ, List.of(), 2000, SecretCipher.EPHEMERAL));
     }
 
     @Test

@@ -192,6 +192,7 @@ final class HistoryGuard {
 
     private boolean isCompatible(LeaderProbe probe) {
         return log.getHistory().containsPosition(probe.position(), log.getLatestTimestamp())
+                && !log.hasDiscarded(probe.storedPosition())
                 && (probe.blobUptimeMillis() == null
                         || log.isAwaitingImport()
                         || probe.blobUptimeMillis() <= log.getUptimeMillis());
@@ -293,7 +294,9 @@ final class HistoryGuard {
                 summary.latestTimestamp() == 0
                         ? 0
                         : reports.listBlobUptimes(summary).reduce(0, Math::max),
-                replica.isGroupCopied() || !reports.findNewerNodes(summary).isEmpty());
+                // The nodes that had seen the discarded timestamps may have restarted since.
+                replica.isGroupCopied()
+                        || (discardAfterTimestamp != 0 && discardAfterTimestamp == summary.latestTimestamp()));
     }
 
     private boolean isOlder(LogSummary summary, NodeReports compared) {

@@ -54,6 +54,7 @@ public final class LogService {
     private final SequencerClient client;
     private final LogNode node;
     private final GarbageCollector collector;
+    private final StartPositionFile positionFile;
     private final @Nullable ColdStorageSettings coldSettings;
     private @Nullable ColdStorage coldStorage;
 
@@ -61,6 +62,9 @@ public final class LogService {
     private long storedFirstTimestamp;
 
     private boolean hasStartedEmpty;
+
+    /** How far the blobs that this process has found reach into a start of the sequencers, until it has been admitted. */
+    private StartPosition loadedPosition = StartPosition.NONE;
 
     /** Starts a node without cold storage. */
     public LogService(Messenger messenger, List<Address> sequencers, NodeDescriptor descriptor) {
@@ -78,9 +82,10 @@ public final class LogService {
         this.client = new SequencerClient(messenger, sequencers);
         this.node = new LogNode(messenger, client.getLogClient());
         this.collector = new GarbageCollector(new LogObjectStore(client.getLogClient()));
+        this.positionFile = new StartPositionFile(environment.getDisk());
         client.setAttributes(this::getAttributes);
         environment.whenComplete(
-                node.waitUntilLoaded().thenCompose(_ -> environment.getDisk().listFiles(IDENTITY_PREFIX)),
+                node.waitUntilLoaded().thenCompose(_ -> environment.getDisk().listFiles("")),
                 files -> joinCluster(descriptor, files),
                 environment::halt);
     }
@@ -89,14 +94,18 @@ public final class LogService {
         return node;
     }
 
-    private void joinCluster(NodeDescriptor descriptor, List<Disk.FileStatus> identityFiles) {
-        storedFirstTimestamp = identityFiles.stream()
+    private void joinCluster(NodeDescriptor descriptor, List<Disk.FileStatus> files) {
+        StartPosition stored = positionFile.loadPosition(files);
+        loadedPosition =
+                new StartPosition(stored.startId(), Math.min(stored.uptimeMillis(), node.getNewestBlobUptimeMillis()));
+        storedFirstTimestamp = files.stream()
+                .filter(file -> file.name().startsWith(IDENTITY_PREFIX))
                 .map(file -> Longs.tryParse(file.name().substring(IDENTITY_PREFIX.length())))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(0L);
         hasStartedEmpty = storedFirstTimestamp == 0 && node.getBlobCount() == 0;
-        client.setStoredState(storedFirstTimestamp, node::getNewestBlobUptimeMillis);
+        client.setStoredState(storedFirstTimestamp, node::getNewestBlobUptimeMillis, () -> loadedPosition);
         client.joinCluster(descriptor);
         fetchFence();
     }
@@ -120,6 +129,9 @@ public final class LogService {
             if (coldStorage.getUnusedObjectCount() > 0) {
                 attributes.put("cold_unused_object_count", String.valueOf(coldStorage.getUnusedObjectCount()));
                 attributes.put("cold_purge_marker", coldStorage.formatPurgeMarker());
+            }
+            if (coldStorage.getMissingBlobCount() > 0) {
+                attributes.put("cold_missing_blob_count", String.valueOf(coldStorage.getMissingBlobCount()));
             }
             coldStorage.findOutage().ifPresent(outage -> attributes.put(COLD_OUTAGE_ATTRIBUTE, outage));
             coldStorage.findError().ifPresent(error -> attributes.put("cold_storage_error", error));
@@ -164,6 +176,10 @@ public final class LogService {
 
     /** A large fence is fetched less often, so that all log nodes together put a bounded load on the leader. */
     private void applyFence(FenceResponse fence) {
+        loadedPosition = StartPosition.NONE;
+        if (fence.firstTimestamp() != 0) {
+            positionFile.updatePosition(new StartPosition(fence.coldOwnerId(), fence.leasesUptimeMillis()));
+        }
         node.collectGarbage(new GarbageFence(fence.uptimeMillis(), collector::isLeased));
         node.setReplayFloor(fence.replayFloorUptimeMillis());
         long entryCount = fence.leases().stream()

@@ -64,6 +64,7 @@ public final class SequencerClient {
     private Duration batchInterval = Duration.ZERO;
     private Supplier<@Nullable Long> blobUptimeSource = () -> null;
     private long storedFirstTimestamp;
+    private Supplier<StartPosition> storedPositionSource = () -> StartPosition.NONE;
     private long sealedTimestamp;
     private volatile long seenTimestamp;
     private volatile long catchUpMillis;
@@ -138,7 +139,9 @@ public final class SequencerClient {
     }
 
     /** Makes each {@link SequencerProtocol.LeaderProbe} describe a log node's directory. */
-    void setStoredState(long firstTimestamp, Supplier<@Nullable Long> uptimeSource) {
+    void setStoredState(
+            long firstTimestamp, Supplier<@Nullable Long> uptimeSource, Supplier<StartPosition> positionSource) {
+        storedPositionSource = positionSource;
         storedFirstTimestamp = firstTimestamp;
         blobUptimeSource = uptimeSource;
     }
@@ -467,7 +470,8 @@ public final class SequencerClient {
         return new SequencerProtocol.LeaderProbe(
                 new HistoryPosition(history.getEpochId(), timestamp),
                 blobUptimeSource.get(),
-                storedFirstTimestamp != 0 ? storedFirstTimestamp : history.firstTimestamp());
+                storedFirstTimestamp != 0 ? storedFirstTimestamp : history.firstTimestamp(),
+                storedPositionSource.get());
     }
 
     private void renewLease() {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,6 +100,42 @@ class RestoredDisksTest {
         assertThat(cluster.client.getHistory().isForeign(lostTimestamp)).isTrue();
         assertThat(cluster.client.getHistory().isForeign(copiedTimestamp)).isFalse();
         assertThat(cluster.client.getHistory().incarnationId()).isNotZero();
+    }
+
+    @Test
+    void beginsAnIncarnationOnRequestAlthoughNoNodeHasNewerState() {
+        List<SimulatedNode> machines = cluster.simulation.getNodes();
+        cluster.isReportingProgress = false;
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        long timestamp = cluster.getLeader().getLatestTimestamp();
+        machines.forEach(SimulatedNode::kill);
+        machines.forEach(SimulatedNode::start);
+
+        cluster.sequencers.values().forEach(sequencer -> sequencer.setDiscardAfterTimestamp(timestamp));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.client.getHistory().incarnationId()).isNotZero();
+    }
+
+    @Test
+    void haltsALogNodeOfTheDiscardedHistoryHoweverLateItReturns() {
+        SimulatedNode late = cluster.logMachines.getLast();
+        List<SimulatedNode> restored =
+                getServerMachines().stream().filter(machine -> machine != late).toList();
+        Map<SimulatedNode, SimulatedDisk.Snapshot> copies =
+                Maps.toMap(restored, machine -> machine.getDisk().takeSnapshot());
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        cluster.submitEntry(cluster.createEntry("producer", 1, 1, 0));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.simulation.getNodes().forEach(SimulatedNode::kill);
+        copies.forEach((machine, copy) -> machine.getDisk().rollBack(copy));
+        restored.forEach(SimulatedNode::start);
+        clientMachine.start();
+        cluster.simulation.runFor(Duration.ofSeconds(40));
+
+        late.start();
+
+        assertHalts("belongs to another cluster or a discarded history");
     }
 
     /** The sequencer with the unusual directory takes each position, so it is also elected. */

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.lockstep.sequencer.DirectoryOrigin;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The file that tells a sequencer's data directory from its copies. It holds the machine's id, the directory's path, and its own
- * inode number and creation time. Each start replaces it, so an earlier version does not match even if it is restored in place.
+ * inode number and creation time. Each start replaces it, so an earlier version does not match even if it is restored in place. It also
+ * empties that version, which a backup by hard links would otherwise keep with its inode.
  */
 record DirectoryIdentity(Path directory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryIdentity.class);
@@ -28,9 +30,11 @@ record DirectoryIdentity(Path directory) {
         if (Files.notExists(file)) {
             return DirectoryOrigin.UNKNOWN;
         }
-        return Arrays.equals(Files.readAllBytes(file), computeIdentity(file))
-                ? DirectoryOrigin.ORIGINAL
-                : DirectoryOrigin.COPIED;
+        byte[] stored;
+        try (InputStream input = Files.newInputStream(file)) {
+            stored = readUnlessDamaged(input);
+        }
+        return Arrays.equals(stored, computeIdentity(file)) ? DirectoryOrigin.ORIGINAL : DirectoryOrigin.COPIED;
     }
 
     /** Makes the directory an original. After a failure, the next start finds the same origin as this one. */
@@ -45,9 +49,30 @@ record DirectoryIdentity(Path directory) {
             try (FileChannel channel = FileChannel.open(temporaryFile, WRITE)) {
                 channel.force(true);
             }
-            Files.move(temporaryFile, directory.resolve(IDENTITY_NAME), StandardCopyOption.ATOMIC_MOVE);
+            Path file = directory.resolve(IDENTITY_NAME);
+            // The file of a copy may be a hard link to that of the original, which must stay valid.
+            try (FileChannel previous =
+                    readOrigin() == DirectoryOrigin.ORIGINAL ? FileChannel.open(file, WRITE) : null) {
+                Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+                if (previous != null) {
+                    // After a crash, the directory must not name the emptied file.
+                    try (FileChannel entries = FileChannel.open(directory)) {
+                        entries.force(true);
+                    }
+                    previous.truncate(0).force(true);
+                }
+            }
         } catch (IOException failure) {
             LOGGER.warn("Cannot save the identity of dataDirectory={}: {}", directory, failure.toString());
+        }
+    }
+
+    private byte[] readUnlessDamaged(InputStream input) {
+        try {
+            return input.readAllBytes();
+        } catch (IOException failure) {
+            LOGGER.warn("Cannot read the identity of dataDirectory={}: {}", directory, failure.toString());
+            return new byte[0];
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,23 @@ final class DirectoryIdentityTest {
         assertThat(identity.readOrigin()).isEqualTo(DirectoryOrigin.COPIED);
         identity.saveIdentity();
         assertThat(identity.readOrigin()).isEqualTo(DirectoryOrigin.ORIGINAL);
+    }
+
+    @Test
+    void detectsARestoreFromHardLinks(@TempDir Path directory, @TempDir Path backup) throws IOException {
+        DirectoryIdentity identity = new DirectoryIdentity(directory);
+        Path file = directory.resolve("directory.identity");
+        identity.saveIdentity();
+        Path link = Files.createLink(backup.resolve(file.getFileName()), file);
+        new DirectoryIdentity(backup).saveIdentity();
+        assertThat(identity.readOrigin()).as("after a start of the linked copy").isEqualTo(DirectoryOrigin.ORIGINAL);
+        Files.delete(link);
+        Files.createLink(link, file);
+        identity.saveIdentity();
+
+        Files.move(link, file, StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(identity.readOrigin()).isEqualTo(DirectoryOrigin.COPIED);
     }
 
     @Test

@@ -5,23 +5,36 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.backup.Backup;
+import dev.lockstep.backup.ClusterConnection;
+import dev.lockstep.backup.Restore;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
+import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.access.AdministratorPassword;
+import dev.lockstep.gateway.read.CatalogCache;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
+import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Single failures of an archive, of its writers and of its objects, on a small cluster under load. */
@@ -155,6 +168,24 @@ class ArchiveTest extends ArchiveFixture {
     }
 
     @Test
+    void repeatsCompletedRestoreWhileArchiveGrows() {
+        writeBackup(tools, null);
+        EngineCluster restored = startEmptyCluster();
+        long timestamp = restoreCluster(restored, null).timestamp();
+        writeBackup(tools, null);
+        BiFunction<ClusterConnection, Archive, Restore.Result> repetition =
+                (connection, archive) -> Restore.continueRestore(connection, RestorePoint.read(archive, null))
+                        .restoreCluster(false, UnaryOperator.identity());
+
+        assertThat(new BackupTools(restored.getCluster(), store)
+                        .runCommand(repetition)
+                        .timestamp())
+                .isEqualTo(timestamp);
+        assertThatThrownBy(() -> restoreCluster(restored, null)).hasMessageContaining("does not await a restore");
+        assertThatThrownBy(() -> tools.runCommand(repetition)).hasMessageContaining("does not await a restore");
+    }
+
+    @Test
     void endsLeasesOfKilledBackup() {
         var _ = tools.startCommand((connection, archive) -> new Backup(connection, archive).writeBackup(null));
         simulation.runUntil(() -> listArchiveLeases().size() == 2, TIMEOUT);
@@ -217,6 +248,33 @@ class ArchiveTest extends ArchiveFixture {
         assertThatThrownBy(() -> promoteWithoutArchive(standby, timestamp + 1))
                 .hasMessageEndingWith("--discard-after " + timestamp);
         assertThat(promoteWithoutArchive(standby, timestamp)).isEqualTo(timestamp);
+    }
+
+    @Test
+    void endsStandbyPasswordAtPromotion() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        BackupTools standby = startPausedStandby();
+        List<CatalogCache> caches = new ArrayList<>();
+        standby.cluster()
+                .addTool(machine -> caches.add(new CatalogCache(
+                        machine,
+                        new SequencerClient(
+                                new Messenger(machine), standby.cluster().getSequencerAddresses()),
+                        _ -> {})));
+        caches.getFirst().setStandbyEditor(new AdministratorPassword("standby")::applyTo);
+        Supplier<Boolean> acceptsPassword = () -> {
+            Catalog catalog = simulation
+                    .runUntilComplete(caches.getFirst().acquireStrictSnapshot(), TIMEOUT)
+                    .catalog();
+            return Arrays.equals(
+                    CatalogCodec.encode(catalog),
+                    CatalogCodec.encode(new AdministratorPassword("standby").applyTo(catalog)));
+        };
+        assertThat(acceptsPassword.get()).isTrue();
+
+        promoteStandby(standby, 0L);
+
+        assertThat(acceptsPassword.get()).isFalse();
     }
 
     @Test

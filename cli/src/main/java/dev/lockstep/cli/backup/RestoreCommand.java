@@ -2,6 +2,7 @@ package dev.lockstep.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.backup.ClusterConnection;
 import dev.lockstep.backup.Restore;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.archive.Archive;
@@ -94,8 +95,10 @@ public final class RestoreCommand implements Callable<Integer> {
         UnaryOperator<Catalog> catalogEditor = Secrets.createPasswordChange(newPasswordFile);
         ClusterAccess access = target.createAccess();
         try (NodeEnvironment environment = access.startToolEnvironment()) {
-            Restore.Result result =
-                    new Restore(access.connect(environment), point).restoreCluster(acceptsMismatch, catalogEditor);
+            ClusterConnection connection = access.connect(environment);
+            Restore restore =
+                    timestamp == null ? Restore.continueRestore(connection, point) : new Restore(connection, point);
+            Restore.Result result = restore.restoreCluster(acceptsMismatch, catalogEditor);
             System.out.printf(
                     "Restored timestamp %s. %s%n",
                     BackupCommand.formatTimestamp(result.timestamp()), describeCheck(result));
@@ -105,6 +108,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static String describeCheck(Restore.Result result) {
         return switch (result.check()) {
+            case null -> "An earlier command had already completed this restore.";
             case MATCHED ->
                 "The views match the checksum that was sealed at timestamp %d.".formatted(result.sealedTimestamp());
             case CONTRADICTED ->

@@ -63,6 +63,14 @@ final class ArchiveOptions {
     private Duration coldAge = Duration.ofMinutes(15);
 
     @Option(
+            names = "--cold-storage-deletion-delay",
+            paramLabel = "DURATION",
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "Log: how long an unused object stays, so that a snapshot of the disks can still start. Default: 1d.")
+    private Duration coldDeletionDelay = Duration.ofDays(1);
+
+    @Option(
             names = "--await-restore",
             description = "Sequencer: a new cluster serves nothing until 'lockstep restore' has filled it.")
     private boolean awaitsRestore;
@@ -126,7 +134,8 @@ final class ArchiveOptions {
                                 abandonedId == null ? null : HexFormat.fromHexDigitsToLong(abandonedId)),
                 coldLocation == null
                         ? null
-                        : new ColdStorageSettings(ArchiveLocation.parseLocation(coldLocation), coldAge));
+                        : new ColdStorageSettings(
+                                ArchiveLocation.parseLocation(coldLocation), coldAge, coldDeletionDelay));
     }
 
     @Nullable

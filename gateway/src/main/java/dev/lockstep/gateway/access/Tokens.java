@@ -16,6 +16,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogUser.RevokedToken;
 import dev.lockstep.plan.catalog.ScramVerifier;
+import dev.lockstep.plan.catalog.SecretCipher;
 import dev.lockstep.query.Snapshot;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -26,9 +27,10 @@ import java.util.List;
 /**
  * Bearer tokens: {@code base64url(principal) "." base64url(HMAC-SHA-256)}. The key derives from the user's stored
  * verifier and password nonce, so every gateway accepts a token without shared state, and a password change revokes all of them.
+ * It also derives from the cluster secret, because backups hold the other two.
  */
 public final class Tokens {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int MAX_REVOKED_TOKEN_COUNT = 10_000;
     private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
     private static final byte[] KEY_LABEL = "lockstep token".getBytes(UTF_8);
@@ -42,7 +44,7 @@ public final class Tokens {
     }
 
     public static String createToken(
-            CatalogUser user, Principal.Scope scope, List<String> viewNames, long expiryMillis) {
+            CatalogUser user, Principal.Scope scope, List<String> viewNames, long expiryMillis, SecretCipher secret) {
         byte[] payload = new ByteWriter()
                 .writeVarint(FORMAT_VERSION)
                 .writeString(user.name())
@@ -53,12 +55,12 @@ public final class Tokens {
                 .writeLong(RANDOM.nextLong())
                 .toByteArray();
         Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
-        return encoder.encodeToString(payload) + "." + encoder.encodeToString(computeSignature(payload, user));
+        return encoder.encodeToString(payload) + "." + encoder.encodeToString(computeSignature(payload, user, secret));
     }
 
     /** Returns the token's principal, or throws AUTHENTICATION_FAILED. */
-    public static Principal verifyToken(String token, Catalog catalog, long nowMillis) {
-        Principal principal = decodeToken(token, catalog);
+    public static Principal verifyToken(String token, Catalog catalog, long nowMillis, SecretCipher secret) {
+        Principal principal = decodeToken(token, catalog, secret);
         principal.checkCredentials(catalog, nowMillis);
         return principal;
     }
@@ -85,7 +87,7 @@ public final class Tokens {
                 .build();
     }
 
-    private static Principal decodeToken(String token, Catalog catalog) {
+    private static Principal decodeToken(String token, Catalog catalog, SecretCipher secret) {
         int separatorIndex = token.indexOf('.');
         try {
             byte[] payload = Base64.getUrlDecoder().decode(token.substring(0, Math.max(0, separatorIndex)));
@@ -97,7 +99,7 @@ public final class Tokens {
             List<String> viewNames = reader.readList(ByteReader::readString);
             long expiryMillis = reader.readVarint();
             if (scope != Principal.Scope.PASSWORD
-                    && MessageDigest.isEqual(signature, computeSignature(payload, user))) {
+                    && MessageDigest.isEqual(signature, computeSignature(payload, user, secret))) {
                 RevokedToken identity = new RevokedToken(Longs.fromByteArray(signature), expiryMillis);
                 return new Principal(user, catalog.getVersion(), scope, viewNames, identity);
             }
@@ -107,7 +109,7 @@ public final class Tokens {
         throw createInvalidTokenError();
     }
 
-    private static byte[] computeSignature(byte[] payload, CatalogUser user) {
+    private static byte[] computeSignature(byte[] payload, CatalogUser user, SecretCipher secret) {
         ScramVerifier verifier = user.verifier();
         if (verifier == null) {
             throw createInvalidTokenError();
@@ -115,7 +117,8 @@ public final class Tokens {
         byte[] label = user.passwordNonce() == CatalogUser.NO_NONCE
                 ? KEY_LABEL
                 : Bytes.concat(KEY_LABEL, Longs.toByteArray(user.passwordNonce()));
-        return ScramFunctions.hmac(MECHANISM, ScramFunctions.hmac(MECHANISM, verifier.serverKey(), label), payload);
+        return ScramFunctions.hmac(
+                MECHANISM, secret.deriveTokenKey(ScramFunctions.hmac(MECHANISM, verifier.serverKey(), label)), payload);
     }
 
     static LockstepException createInvalidTokenError() {

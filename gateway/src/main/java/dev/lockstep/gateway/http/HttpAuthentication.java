@@ -58,8 +58,8 @@ final class HttpAuthentication {
     Principal authenticate(HttpExchange exchange, boolean allowsUrlToken) {
         String token = findToken(exchange, allowsUrlToken);
         if (token != null) {
-            return verifyWithCatalog(
-                    catalog -> Tokens.verifyToken(token, catalog, Tokens.getExpiryClockMillis(gateway)));
+            return verifyWithCatalog(catalog -> Tokens.verifyToken(
+                    token, catalog, Tokens.getExpiryClockMillis(gateway), gateway.getSecretCipher()));
         }
         String credentials = decodeBase64(Objects.requireNonNullElse(findCredentials(exchange, "Basic"), ""));
         int separatorIndex = credentials.indexOf(':');
@@ -90,7 +90,7 @@ final class HttpAuthentication {
         }
         CatalogUser user = principal.checkCredentials(gateway.fetchCatalog().join(), gateway);
         long expiryMillis = Tokens.getExpiryClockMillis(gateway) + 1000 * ttlSeconds;
-        String token = Tokens.createToken(user, scope, views, expiryMillis);
+        String token = Tokens.createToken(user, scope, views, expiryMillis, gateway.getSecretCipher());
         exchange.sendJson(
                 new TokenResponse(token, Instant.ofEpochMilli(expiryMillis).toString()));
     }

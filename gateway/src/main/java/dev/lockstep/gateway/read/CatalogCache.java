@@ -17,6 +17,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Scheduler;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -41,7 +42,8 @@ public final class CatalogCache {
     private final Scheduler scheduler;
     private final Clock clock;
     private final CatalogLease lease;
-    private volatile UnaryOperator<Catalog> standbyEditor = UnaryOperator.identity();
+    private volatile @Nullable UnaryOperator<Catalog> standbyEditor;
+    private boolean isCatalogEdited;
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable CompletableFuture<Void> load;
     private CompletableFuture<?> upgrade = CompletableFuture.completedFuture(null);
@@ -128,11 +130,10 @@ public final class CatalogCache {
             return CompletableFuture.completedFuture(catalog);
         }
         if (load == null || load.isDone()) {
-            Catalog base = catalog;
+            Catalog base = isCatalogEdited && !sequencer.getHistory().isStandby() ? Catalog.EMPTY : catalog;
             load = sequencer
                     .getCatalogUpdate(base.getVersion())
-                    .thenApplyAsync(update -> applyUpdate(base, update), decoder)
-                    .thenAcceptAsync(versions -> versions.forEach(this::adoptCatalog), scheduler);
+                    .thenCompose(update -> selectEditor().thenCompose(editor -> adoptUpdate(base, update, editor)));
         }
         return load.thenCompose(_ -> loadVersion(version));
     }
@@ -217,13 +218,41 @@ public final class CatalogCache {
         return CatalogCodec.encodeDifference(base, commit.catalog());
     }
 
+    /** After a promotion, ignores a difference to an edited catalog, which would keep the edit. The next load is then a whole one. */
+    private CompletableFuture<Void> adoptUpdate(
+            Catalog base, CatalogUpdate update, Optional<UnaryOperator<Catalog>> editor) {
+        if (editor.isEmpty() && isCatalogEdited && base.getVersion() > 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.supplyAsync(
+                        () -> applyUpdate(base, update, editor.orElse(UnaryOperator.identity())), decoder)
+                .thenAcceptAsync(
+                        versions -> {
+                            long knownVersion = catalog.getVersion();
+                            versions.forEach(this::adoptCatalog);
+                            if (catalog.getVersion() > knownVersion) {
+                                isCatalogEdited = editor.isPresent();
+                            }
+                        },
+                        scheduler);
+    }
+
+    /** Reads the history after the catalog, so that the version of a promotion is never edited. */
+    private CompletableFuture<Optional<UnaryOperator<Catalog>>> selectEditor() {
+        return standbyEditor == null
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : sequencer
+                        .getStrictTimestamp()
+                        .thenApply(
+                                _ -> Optional.ofNullable(sequencer.getHistory().isStandby() ? standbyEditor : null));
+    }
+
     /** Returns the newest of the versions that update makes of base, by timestamp. */
-    private Map<Long, Catalog> applyUpdate(Catalog base, CatalogUpdate update) {
+    private Map<Long, Catalog> applyUpdate(Catalog base, CatalogUpdate update, UnaryOperator<Catalog> editor) {
         NavigableMap<Long, Catalog> versions = new TreeMap<>();
         Catalog current = update.isWhole() ? Catalog.EMPTY : base;
         for (StoredCatalog difference : update.differences()) {
-            current = CatalogCodec.applyDifference(current, difference.bytes());
-            current = sequencer.getHistory().isStandby() ? standbyEditor.apply(current) : current;
+            current = editor.apply(CatalogCodec.applyDifference(current, difference.bytes()));
             addVersion(versions, difference.timestamp(), current);
         }
         return versions;

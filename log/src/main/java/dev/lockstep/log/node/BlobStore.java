@@ -88,13 +88,14 @@ final class BlobStore {
     /** Must complete before blobs are written. */
     CompletableFuture<Void> loadSegments() {
         return SegmentLoader.loadSegments(environment, (segment, locations) -> {
-            segments.add(segment);
-            lastSegmentNumber = Math.max(lastSegmentNumber, segment.getNumber());
-            for (Location location : locations) {
-                indexBlob(segment, location);
-                uncheckedBlobs.add(location.blob());
-            }
-        });
+                    segments.add(segment);
+
+                    for (Location location : locations) {
+                        indexBlob(segment, location);
+                        uncheckedBlobs.add(location.blob());
+                    }
+                })
+                .thenAccept(number -> lastSegmentNumber = Math.max(lastSegmentNumber, number));
     }
 
     boolean containsBlob(BlobId blob) {

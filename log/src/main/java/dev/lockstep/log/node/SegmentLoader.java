@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.log.node.BlobFormat.Location;
 import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.DiskRetries;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import java.util.Comparator;
@@ -13,9 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the blobs on a disk at startup: from the index of each sealed segment, and by scanning the others. */
 final class SegmentLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLoader.class);
+
     private final Environment environment;
     private final Disk disk;
     private final BiConsumer<Segment, List<Location>> onSegment;
@@ -27,8 +32,8 @@ final class SegmentLoader {
         this.onSegment = onSegment;
     }
 
-    /** Reports the segments of copies last, and otherwise all in order, so that a repaired copy follows the damaged one. */
-    static CompletableFuture<Void> loadSegments(
+    /** Reports the segments of copies last, and otherwise all in order, so that a repaired copy follows the damaged one. Returns the highest number of any segment. */
+    static CompletableFuture<Long> loadSegments(
             Environment environment, BiConsumer<Segment, List<Location>> onSegment) {
         return environment
                 .getDisk()
@@ -36,7 +41,7 @@ final class SegmentLoader {
                 .thenCompose(new SegmentLoader(environment, onSegment)::loadFiles);
     }
 
-    private CompletableFuture<Void> loadFiles(List<Disk.FileStatus> files) {
+    private CompletableFuture<Long> loadFiles(List<Disk.FileStatus> files) {
         files.forEach(file -> fileSizes.put(file.name(), file.sizeBytes()));
         List<Segment> segments = files.stream()
                 .flatMap(file -> Segment.parseFile(file).stream())
@@ -48,7 +53,8 @@ final class SegmentLoader {
         for (Segment segment : segments) {
             loaded = loaded.thenCompose(_ -> loadSegment(segment));
         }
-        return loaded;
+        return loaded.thenApply(
+                _ -> segments.stream().mapToLong(Segment::getNumber).max().orElse(0));
     }
 
     /** A segment whose file could not be created leaves an index, which would hide a later segment with its name. */
@@ -64,23 +70,35 @@ final class SegmentLoader {
         if (!fileSizes.containsKey(segment.getIndexName())) {
             return scanSegment(segment);
         }
-        return readFile(segment.getIndexName()).thenCompose(index -> {
-            List<Location> locations = BlobFormat.decodeIndex(index);
-            if (locations == null) {
-                return scanSegment(segment);
-            }
-            onSegment.accept(segment, locations);
-            segment.markSealed();
-            return completedFuture(null);
-        });
+        return DiskRetries.readUnlessDamaged(environment.getScheduler(), () -> readFile(segment.getIndexName()))
+                .thenCompose(index -> {
+                    List<Location> locations =
+                            index.map(BlobFormat::decodeIndex).orElse(null);
+                    if (locations == null) {
+                        return scanSegment(segment);
+                    }
+                    onSegment.accept(segment, locations);
+                    segment.markSealed();
+                    return completedFuture(null);
+                });
     }
 
-    /** Syncs first: after a crash of the process alone, a blob may be readable although it is not durable. */
+    /**
+     * Syncs first: after a crash of the process alone, a blob may be readable although it is not durable. An unreadable file is neither
+     * used nor deleted, since the error may end, and the file may have the last copies.
+     */
     private CompletableFuture<Void> scanSegment(Segment segment) {
-        return disk.sync(segment.getName(), Lane.BULK)
-                .thenCompose(_ -> readFile(segment.getName()))
+        return DiskRetries.readUnlessDamaged(
+                        environment.getScheduler(),
+                        () -> disk.sync(segment.getName(), Lane.BULK).thenCompose(_ -> readFile(segment.getName())))
                 .thenAccept(file -> {
-                    onSegment.accept(segment, BlobFormat.scanSegment(file));
+                    if (file.isEmpty()) {
+                        LOGGER.warn(
+                                "Starting without the unreadable file={}; delete it once all log nodes have verified their blobs",
+                                segment.getName());
+                        return;
+                    }
+                    onSegment.accept(segment, BlobFormat.scanSegment(file.get()));
                     segment.seal(environment);
                 });
     }

@@ -2,6 +2,7 @@ package dev.lockstep.plan.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.core.ErrorCode;
@@ -31,13 +32,22 @@ public final class SecretCipher {
     private static final int TAG_BITS = 128;
 
     private final SecretKeySpec key;
+    private final HashFunction tokenHash;
 
     public SecretCipher(String clusterSecret) {
+        tokenHash = Hashing.hmacSha256(Hashing.hmacSha256(clusterSecret.getBytes(UTF_8))
+                .hashString("tokens", UTF_8)
+                .asBytes());
         key = new SecretKeySpec(
                 Hashing.hmacSha256(clusterSecret.getBytes(UTF_8))
                         .hashString("connector passwords", UTF_8)
                         .asBytes(),
                 "AES");
+    }
+
+    /** Returns the key of a user's tokens, which neither {@code userKey} nor the cluster secret reveals alone. */
+    public byte[] deriveTokenKey(byte[] userKey) {
+        return tokenHash.hashBytes(userKey).asBytes();
     }
 
     /** Returns catalog at the same version, with each plaintext password replaced by its encryption. */

@@ -218,6 +218,9 @@ public final class Leadership {
     private void updateMembers() {
         registry.updateNodes();
         archiveBarrier.updateMode().ifPresent(this::commitCommand);
+        if (state.needsConnectorReserve()) {
+            var _ = commitCommand(new Command.ReserveConnectorIds());
+        }
         List<String> endedLeases = new ArrayList<>(archiveExport.selectEndedLeases(directory.getNodes()));
         endedLeases.addAll(state.getLeases()
                 .listExpiredNames(state.getLatestTimestamp(), state.getHistory().isStandby()));

@@ -5,6 +5,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.LogMember;
 import dev.lockstep.log.LogMember.State;
 import dev.lockstep.log.LogView;
+import dev.lockstep.log.Placement;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.NodeRole;
@@ -69,9 +70,11 @@ final class LogMembership {
         List<LogMember> members = view.members().stream()
                 .map(member -> member.address().equals(node) ? member.withState(State.DRAINING) : member)
                 .toList();
-        long activeCount = members.stream()
+        List<Address> activeNodes = members.stream()
                 .filter(member -> member.isActive() && directory.isUp(member.address()))
-                .count();
+                .map(LogMember::address)
+                .toList();
+        int activeCount = activeNodes.size();
         if (activeCount < view.copyCount()) {
             throw LockstepException.format(
                     ErrorCode.INVALID_REQUEST,
@@ -80,7 +83,14 @@ final class LogMembership {
                     activeCount,
                     view.copyCount());
         }
-        return new LogView(view.version() + 1, view.copyCount(), members, view.departedMembers());
+        LogView next = new LogView(view.version() + 1, view.copyCount(), members, view.departedMembers());
+        if (!new Placement(next).isWriteQuorum(activeNodes)) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST,
+                    "draining address=%s would leave running log nodes in too few zones or machines for a write quorum; start those that are down first",
+                    node);
+        }
+        return next;
     }
 
     /**

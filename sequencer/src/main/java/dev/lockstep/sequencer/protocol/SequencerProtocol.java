@@ -12,6 +12,7 @@ import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.RemovedTables;
+import dev.lockstep.sequencer.StartPosition;
 import dev.lockstep.sequencer.StrictTimestamp;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.state.Command;
@@ -41,7 +42,10 @@ public final class SequencerProtocol {
      * @param firstTimestamp that of the cluster to which the node's state belongs, or 0 if it has none
      */
     public record LeaderProbe(
-            HistoryPosition position, @Nullable Long blobUptimeMillis, long firstTimestamp) {}
+            HistoryPosition position,
+            @Nullable Long blobUptimeMillis,
+            long firstTimestamp,
+            StartPosition storedPosition) {}
 
     /** The version of the cluster's history that the sender knows. */
     public record HistoryVersion(long version) {}

@@ -67,17 +67,14 @@ final class RaftModels {
     }
 
     SnapshotEntry createSnapshotEntry(Snapshot snapshot) {
-        int chunkCount = snapshot.chunks().size();
+        List<SnapshotPage> pages = SnapshotPage.splitChunks(snapshot.chunks());
+        int chunkCount = pages.size();
         return FACTORY.createSnapshotEntryBuilder()
                 .setIndex(snapshot.position().index())
                 .setTerm(snapshot.position().term())
                 .setGroupMembersView(membersView)
                 .setSnapshotChunks(IntStream.range(0, chunkCount)
-                        .mapToObj(index -> createChunk(
-                                snapshot.position(),
-                                index,
-                                chunkCount,
-                                snapshot.chunks().get(index)))
+                        .mapToObj(index -> createChunk(snapshot.position(), index, chunkCount, pages.get(index)))
                         .toList())
                 .build();
     }
@@ -163,7 +160,7 @@ final class RaftModels {
                 new LogPosition(install.getSnapshotTerm(), install.getSnapshotIndex()),
                 install.getTotalSnapshotChunkCount(),
                 chunk == null ? 0 : chunk.getSnapshotChunkIndex(),
-                chunk == null ? null : (byte[]) chunk.getOperation(),
+                chunk == null ? null : (SnapshotPage) chunk.getOperation(),
                 install.getSnapshottedMembers().stream().map(Member.class::cast).toList(),
                 new Round(install.getQuerySequenceNumber(), install.getFlowControlSequenceNumber()));
     }
@@ -185,7 +182,7 @@ final class RaftModels {
     }
 
     private RaftMessage createInstall(Member sender, int term, Install install) {
-        byte[] chunk = install.chunk();
+        SnapshotPage chunk = install.chunk();
         return FACTORY.createInstallSnapshotRequestBuilder()
                 .setGroupId(GROUP_ID)
                 .setSender(sender)
@@ -253,13 +250,13 @@ final class RaftModels {
                         .build();
     }
 
-    private SnapshotChunk createChunk(LogPosition position, int chunkIndex, int chunkCount, byte[] bytes) {
+    private SnapshotChunk createChunk(LogPosition position, int chunkIndex, int chunkCount, SnapshotPage page) {
         return FACTORY.createSnapshotChunkBuilder()
                 .setIndex(position.index())
                 .setTerm(position.term())
                 .setSnapshotChunkIndex(chunkIndex)
                 .setSnapshotChunkCount(chunkCount)
-                .setOperation(bytes)
+                .setOperation(page)
                 .setGroupMembersView(membersView)
                 .build();
     }

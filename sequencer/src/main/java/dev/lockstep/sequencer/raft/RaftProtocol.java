@@ -40,7 +40,7 @@ final class RaftProtocol {
             LogPosition position,
             int chunkCount,
             int chunkIndex,
-            byte @Nullable [] chunk,
+            @Nullable SnapshotPage chunk,
             List<Member> holders,
             Round round)
             implements Body {}

@@ -90,11 +90,15 @@ public final class RaftReplica {
 
     public static CompletableFuture<RaftReplica> start(
             Messenger messenger, SequencerConfiguration configuration, ReplicatedStateMachine machine, Owner owner) {
-        return RaftStorage.open(messenger.getEnvironment(), machine).thenApply(storage -> {
-            RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, owner);
-            replica.gate.probeMembers();
-            return replica;
-        });
+        return RaftStorage.open(
+                        messenger.getEnvironment(),
+                        machine,
+                        configuration.members().size() > 1)
+                .thenApply(storage -> {
+                    RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, owner);
+                    replica.gate.probeMembers();
+                    return replica;
+                });
     }
 
     /** Returns the current term if Raft has elected this member, and else 0. */

@@ -30,6 +30,9 @@ final class RaftRuntime implements RaftNodeExecutor {
     private static final int LEADER_TIMEOUT_TICKS = 6;
     private static final int ELECTION_TIMEOUT_TICKS = 3;
 
+    /** A follower gets one batch in each round trip, which at 50 ms must far exceed the leader's 1,000 entries a second. */
+    private static final int MAX_APPENDED_ENTRY_COUNT = 256;
+
     /** MicroRaft adds a random value below 100 of its milliseconds to the election timeout. */
     private static final int JITTER_FACTOR = ELECTION_TIMEOUT_TICKS * 1_000 / 100;
 
@@ -56,7 +59,7 @@ final class RaftRuntime implements RaftNodeExecutor {
                 .setLeaderHeartbeatPeriodSecs(1)
                 .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_TICKS)
                 .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_TICKS * 1_000L)
-                .setAppendEntriesRequestBatchSize(64)
+                .setAppendEntriesRequestBatchSize(MAX_APPENDED_ENTRY_COUNT)
                 .setCommitCountToTakeSnapshot(snapshotEntryCount)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .setRaftNodeReportPublishPeriodSecs(1_000)

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,6 +15,7 @@ import dev.lockstep.sequencer.raft.RaftFileFormat.SnapshotStart;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Truncation;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.DiskRetries;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import java.nio.ByteBuffer;
@@ -60,6 +62,7 @@ final class RaftStorage {
 
     private final Environment environment;
     private final Disk disk;
+    private final boolean hasPeers;
     private final NavigableMap<Long, Entry> entries = new TreeMap<>();
     private final List<Frame> unwrittenFrames = new ArrayList<>();
     private final Deque<Waiter> waiters = new ArrayDeque<>();
@@ -77,13 +80,16 @@ final class RaftStorage {
     private int installingSnapshotCount;
     private long syncMillis;
 
-    private RaftStorage(Environment environment) {
+    private RaftStorage(Environment environment, boolean hasPeers) {
+        this.hasPeers = hasPeers;
         this.environment = environment;
         this.disk = environment.getDisk();
     }
 
-    static CompletableFuture<RaftStorage> open(Environment environment, ReplicatedStateMachine machine) {
-        RaftStorage storage = new RaftStorage(environment);
+    /** An unreadable block counts as damage only if the member {@code hasPeers}, since its files are then rewritten without it. */
+    static CompletableFuture<RaftStorage> open(
+            Environment environment, ReplicatedStateMachine machine, boolean hasPeers) {
+        RaftStorage storage = new RaftStorage(environment, hasPeers);
         CompletableFuture<RaftFileReader> log =
                 storage.readFile(LOG_FILE, command -> command.length == 0 ? command : machine.upgradeCommand(command));
         return storage.readFile(SNAPSHOT_FILE, machine::upgradeSnapshotChunk)
@@ -240,8 +246,20 @@ final class RaftStorage {
         int length = (int) Math.min(READ_BLOCK_BYTES, sizeBytes - offset);
         return length == 0
                 ? completedFuture(reader)
-                : disk.read(name, offset, length, Lane.LIVE)
-                        .thenCompose(block -> readBlocks(name, offset + length, sizeBytes, reader.addBlock(block)));
+                : DiskRetries.readUnlessDamaged(
+                                environment.getScheduler(), () -> disk.read(name, offset, length, Lane.LIVE))
+                        .thenCompose(block -> {
+                            if (block.isPresent()) {
+                                return readBlocks(name, offset + length, sizeBytes, reader.addBlock(block.get()));
+                            }
+                            checkState(
+                                    hasPeers,
+                                    "file=%s of the only sequencer is unreadable from offset=%s",
+                                    name,
+                                    offset);
+                            LOGGER.warn("Ignoring file={} from offset={}, because it is unreadable", name, offset);
+                            return completedFuture(reader);
+                        });
     }
 
     private void replayFrame(Frame frame) {

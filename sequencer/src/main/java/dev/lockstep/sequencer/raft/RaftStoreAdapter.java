@@ -20,7 +20,7 @@ import java.util.TreeMap;
  */
 final class RaftStoreAdapter implements RaftStore {
     private final RaftStorage storage;
-    private final Map<Long, NavigableMap<Integer, byte[]>> chunksBySnapshotIndex = new HashMap<>();
+    private final Map<Long, NavigableMap<Integer, Object>> chunksBySnapshotIndex = new HashMap<>();
 
     RaftStoreAdapter(RaftStorage storage) {
         this.storage = storage;
@@ -66,13 +66,13 @@ final class RaftStoreAdapter implements RaftStore {
 
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
-        NavigableMap<Integer, byte[]> chunks =
+        NavigableMap<Integer, Object> chunks =
                 chunksBySnapshotIndex.computeIfAbsent(chunk.getIndex(), _ -> new TreeMap<>());
-        chunks.put(chunk.getSnapshotChunkIndex(), (byte[]) chunk.getOperation());
+        chunks.put(chunk.getSnapshotChunkIndex(), chunk.getOperation());
         if (chunks.size() == chunk.getSnapshotChunkCount()) {
             chunksBySnapshotIndex.keySet().removeIf(index -> index <= chunk.getIndex());
             LogPosition position = new LogPosition(chunk.getTerm(), chunk.getIndex());
-            storage.saveSnapshot(new Snapshot(position, List.copyOf(chunks.values())));
+            storage.saveSnapshot(new Snapshot(position, SnapshotPage.joinPages(chunks.values())));
         }
     }
 

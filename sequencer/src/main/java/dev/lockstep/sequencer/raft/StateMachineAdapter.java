@@ -70,13 +70,13 @@ final class StateMachineAdapter implements StateMachine {
 
     @Override
     public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
-        callOrHalt(machine::takeSnapshot).forEach(chunkConsumer);
+        SnapshotPage.splitChunks(callOrHalt(machine::takeSnapshot)).forEach(chunkConsumer);
     }
 
     @Override
     public void installSnapshot(long commitIndex, List<Object> chunks) {
         callOrHalt(() -> {
-            machine.installSnapshot(chunks.stream().map(byte[].class::cast).toList());
+            machine.installSnapshot(SnapshotPage.joinPages(chunks));
             return true;
         });
     }

@@ -233,4 +233,8 @@ public sealed interface Command {
     /** Sets the name of the claim by which log nodes recognize the cluster's cold storage, unless there is one. */
     @Tag(661)
     record RegisterColdClaim(String fileName) implements Command {}
+
+    /** Lets connectors create producer ids although the users have the maximum. */
+    @Tag(663)
+    record ReserveConnectorIds() implements Command {}
 }

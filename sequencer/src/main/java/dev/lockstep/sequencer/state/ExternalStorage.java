@@ -4,26 +4,28 @@ import dev.lockstep.sequencer.ArchiveBinding;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies what this cluster stores outside its nodes. A restore or a standby does not inherit it.
+ * Identifies what this cluster stores outside its sequencers. A restore or a standby does not inherit it.
  *
- * @param coldOwnerId the random id of the last start of the sequencers, under which the log nodes write and delete cold objects
+ * @param startId the random id of the last start of the sequencers, under which the log nodes write and delete cold objects
+ * @param startUptimeMillis the uptime at that start
  * @param coldClaim the name of a claim that the cluster's cold storage holds
  */
 record ExternalStorage(
         @Nullable ArchiveBinding archive,
-        long coldOwnerId,
-        @Nullable String coldClaim) {
-    static final ExternalStorage NONE = new ExternalStorage(null, 0, null);
+        long startId,
+        @Nullable String coldClaim,
+        long startUptimeMillis) {
+    static final ExternalStorage NONE = new ExternalStorage(null, 0, null, 0);
 
     ExternalStorage withArchive(ArchiveBinding binding) {
-        return new ExternalStorage(binding, coldOwnerId, coldClaim);
+        return new ExternalStorage(binding, startId, coldClaim, startUptimeMillis);
     }
 
-    ExternalStorage withColdOwner(long ownerId) {
-        return new ExternalStorage(archive, ownerId, coldClaim);
+    ExternalStorage withStart(long id, long uptimeMillis) {
+        return new ExternalStorage(archive, id, coldClaim, uptimeMillis);
     }
 
     ExternalStorage withColdClaim(String fileName) {
-        return new ExternalStorage(archive, coldOwnerId, fileName);
+        return new ExternalStorage(archive, startId, fileName, startUptimeMillis);
     }
 }

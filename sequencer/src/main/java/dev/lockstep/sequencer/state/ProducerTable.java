@@ -83,6 +83,18 @@ final class ProducerTable {
     private List<byte[]> encodedPages = List.of();
     private long spanCount;
 
+    /** Whether the ids of connectors, which belong to no user, are exempt from {@link #MAX_ID_COUNT}. Logs of release 0.2.0 replay without that. */
+    private boolean reservesConnectorIds;
+
+    boolean needsConnectorReserve() {
+        return !reservesConnectorIds && idCountsByUser.size() >= MAX_ID_COUNT;
+    }
+
+    boolean reserveConnectorIds() {
+        reservesConnectorIds = true;
+        return true;
+    }
+
     long getLastSequence(String name) {
         ProducerState producer = producersByName.get(name);
         return producer == null ? 0 : producer.getLastSequence();
@@ -93,7 +105,9 @@ final class ProducerTable {
     EntryOutcome findRefusal(String name, InputEntry entry, long catalogVersion) {
         ProducerState producer = producersByName.get(name);
         // Entries without a stream were logged by release 0.1.0, which had no limit.
-        LockstepException refusal = producer == null && entry.streamId() != 0 ? findCreationError(name, 0) : null;
+        LockstepException refusal = producer == null && entry.streamId() != 0
+                ? findCreationError(name, reservesConnectorIds && getUser(name).isEmpty() ? MAX_USER_ID_COUNT : 0)
+                : null;
         if (refusal == null
                 && (fencedStreamIds.contains(entry.streamId())
                         || (producer != null && producer.isFenced(entry.streamId())))) {
@@ -290,8 +304,8 @@ final class ProducerTable {
         }
         encodedPages = List.copyOf(parts);
         if (!retiredPrefixes.isEmpty() || !fencedStreamIds.isEmpty()) {
-            parts.add(SnapshotPart.CODEC.encode(
-                    new ProducerFences(List.copyOf(retiredPrefixes), fencedStreamIds.toLongArray())));
+            parts.add(SnapshotPart.CODEC.encode(new ProducerFences(
+                    List.copyOf(retiredPrefixes), fencedStreamIds.toLongArray(), reservesConnectorIds)));
         }
         legacyFences.takeSnapshot().forEach(part -> parts.add(SnapshotPart.CODEC.encode(part)));
         return parts;
@@ -307,6 +321,7 @@ final class ProducerTable {
     }
 
     void addFences(ProducerFences fences) {
+        reservesConnectorIds = fences.reservesConnectorIds();
         fences.retiredPrefixes().forEach(this::addRetiredPrefix);
         fencedStreamIds.addAll(LongArrayList.wrap(fences.streamIds()));
     }

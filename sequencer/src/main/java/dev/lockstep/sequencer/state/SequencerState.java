@@ -17,6 +17,7 @@ import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.RemovedTables;
 import dev.lockstep.sequencer.SequencedEntry;
+import dev.lockstep.sequencer.StartPosition;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.WorkerState;
@@ -189,8 +190,13 @@ public final class SequencerState implements ReplicatedStateMachine {
                 isAwaitingImport() ? 0 : getUptimeMillis(),
                 records.getUptimeMillisAfter(getWorkerState().replayFloorTimestamp())
                         .orElse(getUptimeMillis()),
-                storage.coldOwnerId(),
+                storage.startId(),
                 storage.coldClaim());
+    }
+
+    /** Returns whether an earlier start got further than the uptime from which the last one has continued. */
+    public boolean hasDiscarded(StartPosition position) {
+        return position.startId() != storage.startId() && position.uptimeMillis() > storage.startUptimeMillis();
     }
 
     /** Returns null if the cluster has never had a continuous archive. */
@@ -301,6 +307,11 @@ public final class SequencerState implements ReplicatedStateMachine {
         return producers.describeHistory(producer, List.of());
     }
 
+    /** Returns whether {@link Command.ReserveConnectorIds} is due. */
+    public boolean needsConnectorReserve() {
+        return producers.needsConnectorReserve();
+    }
+
     public ProducerList listProducers(String prefix) {
         return producers.listProducers(prefix);
     }
@@ -364,6 +375,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             case Command.ImportPoolState update -> importPoolState(update);
             case Command.ReserveUptime _ -> history.isStandby();
             case Command.SetSynchronous mode -> archive.setSynchronous(mode.isSynchronous(), getLatestTimestamp());
+            case Command.ReserveConnectorIds _ -> producers.reserveConnectorIds();
             case Command.BindArchive binding -> bindArchive(binding);
             case Command.RegisterColdClaim(String fileName) -> registerColdClaim(fileName);
             case Command.Promote promotion -> promoteCluster(promotion, previous.latestTimestamp());
@@ -548,7 +560,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             }
             history = history.withStandby(start.standby(), start.incarnationId());
             // A new standby begins without an epoch.
-            storage = storage.coldOwnerId() == 0 ? storage.withColdOwner(start.incarnationId()) : storage;
+            storage = storage.startId() == 0 ? storage.withStart(start.incarnationId(), 0) : storage;
         }
         return history.isStandby();
     }
@@ -682,7 +694,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean beginEpoch(Command.BeginEpoch epoch) {
-        storage = storage.withColdOwner(epoch.epochId());
+        storage = storage.withStart(epoch.epochId(), getUptimeMillis());
         if (history.isStandby()) {
             // A standby issues no timestamps, so it has only the epochs of its primary.
             history = history.withStandby(

@@ -63,7 +63,10 @@ sealed interface SnapshotPart {
 
     /** The producer ids and the streams whose entries are refused. */
     @Tag(20)
-    record ProducerFences(List<String> retiredPrefixes, long[] streamIds) implements SnapshotPart {}
+    record ProducerFences(
+            List<String> retiredPrefixes,
+            long[] streamIds,
+            @Tag(660) boolean reservesConnectorIds) implements SnapshotPart {}
 
     /** See {@link LegacyFences}. The producers are in the order of their eviction. */
     @Tag(50)

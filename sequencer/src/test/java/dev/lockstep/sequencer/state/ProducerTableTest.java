@@ -327,6 +327,14 @@ class ProducerTableTest {
         }
         assertThat(submitEntry("other/job-0", 1, 7, false)).isNotEqualTo("limit_exceeded");
         assertThat(openFirstEpoch("other/new")).isFalse();
+
+        assertThat(submitEntry("connector-1", 1, 7, false))
+                .as("as an older log replays")
+                .isEqualTo("limit_exceeded");
+        assertThat(table.needsConnectorReserve()).isTrue();
+        table.reserveConnectorIds();
+        assertThat(submitEntry("connector-1", 1, 7, false)).isNotEqualTo("limit_exceeded");
+        assertThat(table.getLastSequence("connector-1")).isEqualTo(1);
     }
 
     private boolean openFirstEpoch(String producerName) {

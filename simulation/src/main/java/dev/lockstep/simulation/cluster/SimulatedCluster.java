@@ -106,7 +106,11 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** Restarts the log nodes with cold storage. */
     public void enableColdStorage(SimulatedArchiveStore store, Duration minAge) {
-        coldSettingsFactory = machine -> new ColdStorageSettings(store.getLocation(machine), minAge);
+        enableColdStorage(store, minAge, Duration.ZERO);
+    }
+
+    public void enableColdStorage(SimulatedArchiveStore store, Duration minAge, Duration deletionDelay) {
+        coldSettingsFactory = machine -> new ColdStorageSettings(store.getLocation(machine), minAge, deletionDelay);
         getNodes(NodeRole.LOG).forEach(SimulatedNode::kill);
         getNodes(NodeRole.LOG).forEach(SimulatedNode::start);
     }

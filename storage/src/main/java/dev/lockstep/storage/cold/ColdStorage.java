@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -42,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * each sweeps the store's partitions in turn, and every operation is idempotent. Call it on the event loop.
  *
  * <p>Invariants: a node evicts its copy only after it has itself written or compared the object; and an object is deleted only once no lease
- * reaches its blob, and {@linkplain ColdClaims no copy of the cluster} can need it.
+ * has reached its blob for the deletion delay, and {@linkplain ColdClaims no copy of the cluster} can need it.
  */
 public final class ColdStorage implements ColdTier {
     private static final Logger LOGGER = LoggerFactory.getLogger(ColdStorage.class);
@@ -70,6 +71,9 @@ public final class ColdStorage implements ColdTier {
     /** By partition, the objects of this node's blobs that only another owner may need. */
     private final long[] unusedCounts = new long[ColdObjects.PARTITION_COUNT];
 
+    /** By partition, the uptime at which this process first found each deletable object. */
+    private final Map<Integer, Map<ObjectKey, Long>> releaseMillisByPartition = new HashMap<>();
+
     private final Map<BlobId, CompletableFuture<Optional<ByteBuffer>>> pendingReads = new HashMap<>();
 
     /** Readers ask for several slices of one blob, and an object is verified as a whole. */
@@ -80,6 +84,7 @@ public final class ColdStorage implements ColdTier {
             .build();
 
     private ColdClaims claims = ColdClaims.parseClaims(0, List.of());
+    private MissingBlobSearch missingBlobs;
     private long ownerId;
     private long uptimeMillis;
     private long sweptPartitionCount;
@@ -98,6 +103,7 @@ public final class ColdStorage implements ColdTier {
         this.node = node;
         this.collector = collector;
         this.clusterId = clusterId;
+        this.missingBlobs = new MissingBlobSearch(collector, this::isUnknown);
         this.registration = new ColdRegistration(environment, settings.location(), clusterId, claimRegistrar);
         this.reads = new ColdRequests(environment, settings.location(), clusterId, "cold-read", READ_THREAD_COUNT);
         this.sweeps = new ColdRequests(environment, settings.location(), clusterId, "cold-sweep", SWEEP_THREAD_COUNT);
@@ -108,6 +114,9 @@ public final class ColdStorage implements ColdTier {
     public void setOwner(long newOwnerId, long newUptimeMillis, @Nullable String registeredClaim) {
         checkArgument(newOwnerId != 0, "coldOwnerId=0 may be that of another cluster");
         registration.setRegisteredClaim(registeredClaim);
+        if (ownerId != newOwnerId) {
+            missingBlobs = new MissingBlobSearch(collector, this::isUnknown);
+        }
         ownerId = newOwnerId;
         uptimeMillis = newUptimeMillis;
     }
@@ -120,6 +129,11 @@ public final class ColdStorage implements ColdTier {
     /** Returns the number of objects that this node would delete if the {@linkplain #formatPurgeMarker purge marker} existed. */
     public long getUnusedObjectCount() {
         return Arrays.stream(unusedCounts).sum();
+    }
+
+    /** Returns at most how many of this node's cold blobs the cluster needs but cannot find. */
+    public int getMissingBlobCount() {
+        return missingBlobs.getMissingCount();
     }
 
     /** Returns the name of the object with which the operator declares that no other cluster uses this one's objects. */
@@ -196,6 +210,10 @@ public final class ColdStorage implements ColdTier {
         return Optional.empty();
     }
 
+    private boolean isUnknown(BlobId blob) {
+        return node.ownsBlob(blob) && !node.containsBlob(blob) && !isStored(blob);
+    }
+
     private boolean isStored(BlobId blob) {
         return getStoredBlobs(blob).containsKey(blob.getFingerprint());
     }
@@ -239,6 +257,9 @@ public final class ColdStorage implements ColdTier {
                     error = null;
                     // The first pass over the partitions has no pauses, and begins once the location is registered.
                     sweptPartitionCount = registration.isRegistered() ? sweptPartitionCount : 0;
+                    if (sweptPartitionCount >= ColdObjects.PARTITION_COUNT && collector.getLeasesUptimeMillis() > 0) {
+                        missingBlobs.continueSearch();
+                    }
                     environment
                             .getScheduler()
                             .schedule(registration.isRegistered() ? pause : RETRY_DELAY, this::sweepPartition);
@@ -258,6 +279,9 @@ public final class ColdStorage implements ColdTier {
         storedBlobs.get(partition).clear();
         keys.stream().filter(claims::isRetained).forEach(this::recordObject);
         unusedCounts[partition] = 0;
+        Map<ObjectKey, Long> releaseMillis = new HashMap<>();
+        Map<ObjectKey, Long> knownMillis =
+                Objects.requireNonNullElse(releaseMillisByPartition.put(partition, releaseMillis), Map.of());
         List<Supplier<CompletableFuture<?>>> tasks = new ArrayList<>();
         for (BlobId blob : node.listBlobs()) {
             if (ColdObjects.getPartition(blob) == partition && isDue(blob)) {
@@ -268,7 +292,11 @@ public final class ColdStorage implements ColdTier {
             BlobId blob = key.blob();
             if (!collector.isLeased(blob)) {
                 if (claims.isDeletable(key)) {
-                    tasks.add(() -> sweeps.submitUpdate(objects -> objects.deleteBlob(key)));
+                    long sinceMillis = knownMillis.getOrDefault(key, uptimeMillis);
+                    releaseMillis.put(key, sinceMillis);
+                    if (uptimeMillis - sinceMillis >= settings.deletionDelay().toMillis()) {
+                        tasks.add(() -> sweeps.submitUpdate(objects -> objects.deleteBlob(key)));
+                    }
                 } else {
                     unusedCounts[partition]++;
                 }

@@ -9,6 +9,7 @@ import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.manifest.Manifest.Kind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,17 @@ public final class GarbageCollector {
                 || hotCounts.containsBlob(blob)
                 || manifestCounts.contains(blob)
                 || leasedBlobs.contains(blob);
+    }
+
+    /** Makes one attempt to list the blobs that the adopted leases reach and that are {@linkplain #isCold cold}. It reads all manifests again. */
+    public CompletableFuture<List<BlobId>> listColdBlobs() {
+        List<BlobId> blobs = new ArrayList<>();
+        return ManifestTree.collectBlobs(store, roots, leasedBlobs, blobs)
+                .thenApply(_ -> blobs.stream().filter(this::isCold).distinct().toList());
+    }
+
+    public ObjectStore getStore() {
+        return store;
     }
 
     /** Returns whether a manifest names {@code blob}, and none needs it on the log nodes. */
