@@ -7,7 +7,7 @@
 **Cause.** The owner id was `Hashing.combine(incarnationId, epochId)`, which is 0 when the two are equal, as after every promotion, restore or copy. A standby also kept its id across restarts, so a clone of one shared it.
 
 **Fix.** The sequencers store the owner: the random id of their last start, also in a standby. An import does not inherit it, and a log node refuses 0. Objects of owner 0 stay readable, and only a purge marker deletes them.
-The sequencers also store the location's first claim, which each log node kept for itself, so a new node took an empty mount point for the location.
+The sequencers also store the location's first claim, which each log node kept for itself, so a new node took an empty mount point for the location (L543).
 
 Hashing the two ids in turn was rejected, since it leaves a standby and its clone one owner. **Cost:** Raft file format 9.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run review, as R280, and shown by an independent model-run test of standbys.
 
-**How it shows.** After a planned switchover the new primary listed no snapshot that was created after the standby. A dropped one returned. A sink's cursor that only its history hold had kept valid expired.
+**How it shows.** After a planned switchover the new primary listed no snapshot that was created after the standby. A dropped one returned. A sink's cursor that only its history hold had kept valid expired (R546).
 
 **Cause.** A standby imported leases and holds only with its first base.
 

@@ -25,6 +25,7 @@ final class Archiver {
     private static final Duration SYNCHRONOUS_SEGMENT_INTERVAL = Duration.ofMillis(100);
     private static final long BASE_RETRY_DELAY_MILLIS = 2_000;
 
+    private static final long DELETION_INTERVAL_MILLIS = 10_000;
     private static final long LOG_TIMEOUT_MILLIS = 60_000;
 
     /** About 1 GB, so a day of bases at the default interval verifies about 300 GB. */
@@ -39,6 +40,7 @@ final class Archiver {
     private @Nullable SegmentAppender log;
     private CompletableFuture<?> baseTask = completedFuture(true);
 
+    private long nextDeletionMillis = Long.MIN_VALUE;
     private volatile long nextBaseMillis = Long.MIN_VALUE;
     private volatile @Nullable LogSegment lastSegment;
     private volatile @Nullable Base lastBase;
@@ -72,7 +74,13 @@ final class Archiver {
             lastBase = archive.getBases().findLastObject().orElse(null);
             log = new SegmentAppender(cluster, archive, state.history().incarnationId());
         }
-        boolean isCaughtUp = log.appendRecords();
+        boolean isCaughtUp;
+        try {
+            isCaughtUp = log.appendRecords();
+        } catch (LockstepException failure) {
+            freeSpace(log, state.latestTimestamp());
+            throw failure;
+        }
         LogSegment segment = log.getLastSegment();
         Base base = lastBase;
         if (segment != null && base != null && !isRestorable(segment, base)) {
@@ -80,6 +88,9 @@ final class Archiver {
                     .endTimestamp();
         }
         lastSegment = segment;
+        if (baseError != null) {
+            freeSpace(log, state.latestTimestamp());
+        }
         if (segment != null && baseTask.isDone() && isBaseDue(segment, state)) {
             baseTask = CompletableFuture.runAsync(
                     () -> writeBase(segment, state.history().incarnationId()), baseExecutor);
@@ -111,6 +122,16 @@ final class Archiver {
                 baseError);
     }
 
+    /** A full store accepts neither segments nor bases, so the retention must not wait for one. */
+    private void freeSpace(SegmentAppender appender, long latestTimestamp) {
+        Base base = lastBase;
+        if (base != null && baseTask.isDone() && cluster.getMonotonicMillis() >= nextDeletionMillis) {
+            nextDeletionMillis = cluster.getMonotonicMillis() + DELETION_INTERVAL_MILLIS;
+            appender.checkOwnership();
+            baseTask = CompletableFuture.runAsync(() -> deleteExpiredObjects(base, latestTimestamp), baseExecutor);
+        }
+    }
+
     private static boolean isRestorable(LogSegment segment, Base base) {
         return base.timestamp() >= segment.lastGap().endTimestamp();
     }
@@ -138,7 +159,7 @@ final class Archiver {
                             inherited.withContinuousMillis(settings.retention().toMillis()));
             lastBase = base;
             baseError = null;
-            deleteExpiredObjects(base);
+            deleteExpiredObjects(base, base.timestamp());
         } catch (RuntimeException failure) {
             baseError = LockstepException.from(failure).getMessage();
             nextBaseMillis = cluster.getMonotonicMillis() + BASE_RETRY_DELAY_MILLIS;
@@ -147,10 +168,10 @@ final class Archiver {
     }
 
     /** A store that forbids deletion is still a complete archive. */
-    private void deleteExpiredObjects(Base newest) {
+    private void deleteExpiredObjects(Base newest, long timestamp) {
         try {
             baseArchive.deleteExpiredObjects(
-                    newest, newest.timestamp() - settings.retention().toMillis());
+                    newest, timestamp - settings.retention().toMillis());
         } catch (LockstepException failure) {
             LOGGER.warn("Expired objects remain until the next base: {}", failure.getMessage());
         }

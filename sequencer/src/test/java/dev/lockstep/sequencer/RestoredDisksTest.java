@@ -128,6 +128,7 @@ class RestoredDisksTest {
         cluster.submitEntry(cluster.createEntry("producer", 1, 1, 0));
         cluster.simulation.runFor(Duration.ofSeconds(1));
         cluster.simulation.getNodes().forEach(SimulatedNode::kill);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
         copies.forEach((machine, copy) -> machine.getDisk().rollBack(copy));
         restored.forEach(SimulatedNode::start);
         clientMachine.start();

@@ -68,6 +68,17 @@ class ArchiveRetentionTest extends ArchiveFixture {
     }
 
     @Test
+    void deletesExpiredBasesOfFullArchive() {
+        tools.startAgents(Duration.ofSeconds(8), BASE_INTERVAL);
+        simulation.runUntil(() -> tools.openArchive().getBases().findLastNumber() >= 2, TIMEOUT);
+
+        store.setCapacityBytes(0);
+
+        simulation.runUntil(() -> tools.openArchive().listBaseNumbers().size() == 1, TIMEOUT);
+        assertThat(verifyArchive()).hasSize(1);
+    }
+
+    @Test
     void restoresEachBackupWhileBaseOfAnotherIsCorrupt() {
         List<Long> timestamps =
                 Stream.generate(() -> writeBackup(tools, null)).limit(5).toList();

@@ -36,6 +36,8 @@ class ColdCopyTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final Duration DELETION_DELAY = Duration.ofSeconds(30);
 
+    private static final byte[] DATA = new byte[2 << 20];
+
     private final Simulation simulation = new Simulation(1);
     private final SimulatedArchiveStore store = new SimulatedArchiveStore(simulation);
     private final SimulatedCluster cluster = new SimulatedCluster(
@@ -63,7 +65,7 @@ class ColdCopyTest {
         });
         simulation.runFor(Duration.ofSeconds(10));
         CompletableFuture<ManifestTree> tree = new CompletableFuture<>();
-        objects.writeObject(new byte[] {7}, BlobKind.CHECKPOINT, locator -> {
+        objects.writeObject(DATA, BlobKind.CHECKPOINT, locator -> {
             blob = locator.blobs().getFirst();
             ManifestTree.EMPTY.writeVersion(
                     objects,
@@ -74,7 +76,13 @@ class ColdCopyTest {
                 new Lease(List.of(simulation.runUntilComplete(tree, TIMEOUT).getRoot()), BlobRanges.EMPTY);
         updateLeases(LeaseUpdate.forAddition("table", lease, BlobRanges.EMPTY).withRemoval(List.of("writer")));
         simulation.runUntil(() -> cluster.getLogNodes().stream().noneMatch(node -> node.containsBlob(blob)), TIMEOUT);
-        simulation.runFor(Duration.ofSeconds(10));
+        // A restart finds an evicted blob again until its file is sealed and compacted.
+        cluster.getNodes(NodeRole.LOG).forEach(SimulatedNode::kill);
+        cluster.getNodes(NodeRole.LOG).forEach(SimulatedNode::start);
+        simulation.runUntil(
+                () -> cluster.getNodes(NodeRole.LOG).stream()
+                        .allMatch(node -> node.getDisk().getUsedBytes() < DATA.length),
+                TIMEOUT);
         disks = Maps.toMap(cluster.getNodes(), node -> node.getDisk().takeSnapshot());
         updateLeases(LeaseUpdate.forRemoval(List.of("table")));
     }
@@ -89,7 +97,7 @@ class ColdCopyTest {
         startCopyAfter(DELETION_DELAY.minusSeconds(5));
 
         assertThat(simulation.runUntilComplete(client.getLogClient().read(blob, Lane.BULK), TIMEOUT))
-                .containsExactly(7);
+                .isEqualTo(DATA);
         assertThat(listMissingCounts()).isEmpty();
     }
 

@@ -216,7 +216,7 @@ public final class Archive {
         }
     }
 
-    /** Stores {@code blobs} in packs for object {@code number} of the series that {@code directory} belongs to. */
+    /** Stores {@code blobs} in packs for object {@code number} of the series that {@code directory} belongs to. A failure deletes them, if it can. */
     public List<PackIndex> writePacks(String directory, long number, Iterator<Blob> blobs, RandomGenerator random) {
         Iterator<Map.Entry<String, List<Blob>>> packs = Stream.generate(() -> takePack(blobs))
                 .takeWhile(pack -> !pack.isEmpty())
@@ -226,7 +226,17 @@ public final class Archive {
                         pack))
                 .iterator();
         List<PackIndex> indexes = new ArrayList<>();
-        threads.transferAll(packs, pack -> writePack(pack.getKey(), pack.getValue()), indexes::add);
+        try {
+            threads.transferAll(packs, pack -> writePack(pack.getKey(), pack.getValue()), indexes::add);
+        } catch (LockstepException failure) {
+            // Repeated attempts would otherwise take all space that the retention frees.
+            try {
+                indexes.forEach(pack -> store.deleteObject(pack.name()));
+            } catch (LockstepException deletionFailure) {
+                failure.addSuppressed(deletionFailure);
+            }
+            throw failure;
+        }
         return indexes;
     }
 

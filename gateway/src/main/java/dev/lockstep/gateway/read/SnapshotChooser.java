@@ -39,6 +39,9 @@ public final class SnapshotChooser {
     /** A min_timestamp below this, which is in the year 2001, is a placeholder such as 0 and no cluster's timestamp. */
     private static final long MIN_REAL_TIMESTAMP = 1_000_000_000_000L;
 
+    /** A standby that has imported nothing for this long has lost its primary or its archive. */
+    private static final long IMPORT_STALL_MILLIS = 5_000;
+
     private final Environment environment;
     private final SequencerClient sequencer;
     private final CatalogCache catalogs;
@@ -47,6 +50,10 @@ public final class SnapshotChooser {
     private final CursorValidator cursors;
     private final TimestampAges ages = new TimestampAges();
     private volatile @Nullable Long freshAsOfMillis;
+    /** In a standby, when a probe first returned the newest timestamp. The primary may have issued others since. */
+    private volatile @Nullable Long importStallStartMillis;
+
+    private long probedTimestamp;
     private boolean isProbing;
     private long lastStrictTimestamp;
     private CompletableFuture<Void> gatherEnd = CompletableFuture.completedFuture(null);
@@ -75,7 +82,7 @@ public final class SnapshotChooser {
             return Long.MAX_VALUE;
         }
         return Math.max(
-                environment.getClock().getMonotonicMillis() - freshAsOfMillis,
+                Math.max(environment.getClock().getMonotonicMillis() - freshAsOfMillis, getImportStallMillis()),
                 getWallMillis() - timeline.getPublishedTimestamp());
     }
 
@@ -150,8 +157,52 @@ public final class SnapshotChooser {
         }
         return acquireStrict()
                 .thenApply(snapshot -> checkNotInFuture("min_timestamp", options.minTimestamp(), snapshot))
-                .thenCompose(snapshot -> pools.advanceSnapshot(snapshot, options.pools()))
-                .thenCompose(this::awaitArchive);
+                .thenCompose(snapshot -> sequencer.getHistory().isStandby()
+                        ? advanceInStandby(snapshot, options)
+                        : advanceInPrimary(snapshot, options));
+    }
+
+    /** A fenced primary archives no more timestamps, so only one that is issued after the read's start proves that it is not fenced. */
+    private CompletableFuture<Snapshot> advanceInPrimary(Snapshot strict, ReadOptions options) {
+        return pools.advanceSnapshot(strict, options.pools())
+                .thenCompose(snapshot -> timeline.awaitTimestamp(sequencer.awaitsArchive() ? strict.timestamp() + 1 : 0)
+                        .thenApply(_ -> snapshot));
+    }
+
+    /** Only the primary can issue a pool's next step, so a standby that imports nothing reads the last one. */
+    private CompletableFuture<Snapshot> advanceInStandby(Snapshot strict, ReadOptions options) {
+        CompletableFuture<Snapshot> result = new CompletableFuture<>();
+        checkImportStall(strict, options, result);
+        if (!result.isDone()) {
+            environment.whenComplete(
+                    pools.advanceSnapshot(strict, options.pools()), result::complete, result::completeExceptionally);
+        }
+        return result.thenCompose(this::awaitArchive);
+    }
+
+    private void checkImportStall(Snapshot strict, ReadOptions options, CompletableFuture<Snapshot> result) {
+        if (result.isDone() || options.pools().isEmpty()) {
+            return;
+        }
+        if (getImportStallMillis() < IMPORT_STALL_MILLIS
+                || !sequencer.getHistory().isStandby()) {
+            environment.getScheduler().schedule(PROBE_INTERVAL, () -> checkImportStall(strict, options, result));
+            return;
+        }
+        long timestamp = pools.findCommonTimestamp(options.pools());
+        try {
+            if (timestamp == 0 || timestamp < options.minTimestamp()) {
+                throw Standby.createLagError(Math.max(options.minTimestamp(), strict.timestamp()), timestamp);
+            }
+            result.complete(new Snapshot(timestamp, catalogs.getCatalogAt(timestamp)));
+        } catch (LockstepException failure) {
+            result.completeExceptionally(failure);
+        }
+    }
+
+    private long getImportStallMillis() {
+        Long startMillis = importStallStartMillis;
+        return startMillis == null ? 0 : environment.getClock().getMonotonicMillis() - startMillis;
     }
 
     /** A scan of a table does not wait for the seal by itself. */
@@ -266,6 +317,12 @@ public final class SnapshotChooser {
                 catalogs.acquireStrictSnapshot(),
                 strict -> {
                     isProbing = false;
+                    if (!sequencer.getHistory().isStandby()) {
+                        importStallStartMillis = null;
+                    } else if (strict.timestamp() != probedTimestamp || importStallStartMillis == null) {
+                        importStallStartMillis = sentMillis;
+                    }
+                    probedTimestamp = strict.timestamp();
                     timeline.recordSealedTimestamp(sequencer.getSealedTimestamp());
                     ages.addProbe(sentMillis, strict.timestamp());
                     timeline.awaitTimestamp(strict.timestamp()).thenRun(() -> recordFreshness(sentMillis));

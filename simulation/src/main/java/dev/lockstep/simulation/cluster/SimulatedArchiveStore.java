@@ -25,6 +25,7 @@ public final class SimulatedArchiveStore {
     private final String locationName;
     private Predicate<Address> isUnmountedOn = _ -> false;
     private double failureProbability;
+    private long capacityBytes = Long.MAX_VALUE;
     private Predicate<Address> isUnreachableFrom = _ -> false;
 
     public SimulatedArchiveStore(Simulation simulation) {
@@ -43,6 +44,14 @@ public final class SimulatedArchiveStore {
 
     public void setFailureProbability(double probability) {
         failureProbability = probability;
+    }
+
+    public long getUsedBytes() {
+        return objects.values().stream().mapToLong(bytes -> bytes.length).sum();
+    }
+
+    public void setCapacityBytes(long newCapacityBytes) {
+        capacityBytes = newCapacityBytes;
     }
 
     public void setUnreachableFrom(Predicate<Address> isCutOff) {
@@ -78,11 +87,13 @@ public final class SimulatedArchiveStore {
 
         @Override
         public boolean createObject(String name, byte[] bytes) throws IOException {
+            checkSpace(bytes);
             return sendRequest(() -> selectObjects().putIfAbsent(name, bytes) == null);
         }
 
         @Override
         public void replaceObject(String name, byte[] bytes) throws IOException {
+            checkSpace(bytes);
             sendRequest(() -> selectObjects().put(name, bytes) == null);
         }
 
@@ -118,6 +129,12 @@ public final class SimulatedArchiveStore {
             return client != null && isUnmountedOn.test(client.getNetwork().getLocalAddress())
                     ? mountPointObjects
                     : objects;
+        }
+
+        private void checkSpace(byte[] bytes) throws IOException {
+            if (capacityBytes != Long.MAX_VALUE && getUsedBytes() + bytes.length > capacityBytes) {
+                throw new IOException("No space left on device");
+            }
         }
 
         private <T> T sendRequest(Supplier<T> request) throws IOException {

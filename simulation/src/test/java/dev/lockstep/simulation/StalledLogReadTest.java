@@ -1,0 +1,66 @@
+package dev.lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.Standby;
+import dev.lockstep.simulation.cluster.BackupTools;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.simulation.engine.EngineCluster;
+import dev.lockstep.transport.simulation.SimulatedDisk;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Reads of a cluster whose log has stopped, while another cluster's may have continued. */
+class StalledLogReadTest extends ArchiveFixture {
+    @Test
+    void refusesStrictReadOfSynchronousPrimaryThatIssuesNoTimestamps() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        restartSequencer(true);
+        SimulatedDisk disk = cluster.getNodes(NodeRole.SEQUENCER).getFirst().getDisk();
+        Gateway gateway = workload.getEngine().pickGateway();
+        simulation.runUntilComplete(gateway.acquireSnapshot(ReadOptions.STRICT), TIMEOUT);
+        disk.setCapacityBytes(0);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThatThrownBy(() -> simulation.runUntilComplete(gateway.acquireSnapshot(ReadOptions.STRICT), TIMEOUT))
+                .hasMessageContaining("was not published");
+    }
+
+    @Test
+    void countsTimeSinceLastImportAsStalenessOfStandbyWithLateClocks() {
+        EngineCluster standby = startStalledStandby();
+
+        standby.getCluster().getNodes().forEach(node -> node.jumpClock(Duration.ofMinutes(-5)));
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThatThrownBy(() -> simulation.runUntilComplete(
+                        standby.pickGateway().acquireSnapshot(new ReadOptions(null, 5_000L, 0)), TIMEOUT))
+                .hasMessageContaining("above max_staleness_ms");
+    }
+
+    @Test
+    void endsStrictReadOfPoolInStandbyThatImportsNothing() {
+        EngineCluster standby = startStalledStandby();
+
+        assertThatThrownBy(() -> simulation.runUntilComplete(
+                        standby.pickGateway().acquireSnapshot(new ReadOptions(null, null, 0, 0, null, Set.of("risk"))),
+                        TIMEOUT))
+                .hasMessageContaining("standby");
+    }
+
+    private EngineCluster startStalledStandby() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        EngineCluster standby =
+                workload.getEngine().startSuccessor(shape, new SimulatedCluster.Site("standby-", Standby.FOLLOWING));
+        new BackupTools(standby.getCluster(), store).startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(12));
+        agents.forEach(SimulatedNode::kill);
+        return standby;
+    }
+}
