@@ -6,7 +6,7 @@
 
 **Cause.** The detection preferred the declared delimiter if any row fitted it, even after it had matched the header with another. It took empty last fields for padding without looking at the header.
 
-**Fix.** A file that two delimiters fit loads only if it is valid as declared, as in PostgreSQL; a title or an empty line, also after the sampled rows, makes it an error that names both. A header with further names makes longer rows an error, unless it begins with the table's.
+**Fix.** A file that two delimiters fit loads only if it is valid as declared, as in PostgreSQL; a title or an empty line, also after the sampled rows, makes it an error that names both. So does a header that has the table's names with the other delimiter: PostgreSQL misreads that file too, but it is how a spreadsheet with decimal commas saves two columns. A header with further names makes longer rows an error, unless it begins with the table's.
 
 **Cost.** None.
 

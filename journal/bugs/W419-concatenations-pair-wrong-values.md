@@ -6,7 +6,7 @@
 
 **Cause.** Each call broke ties by its own argument, also under an `ORDER BY` with ties.
 
-**Fix.** All such calls of a `SELECT` break ties by the values of all of them. If one has no ordering and the only `FROM` item contains a `VALUES` or a series, the `SELECT` is bound again with their order. Ordering those always was rejected, since it would sort every large series and change the plans of stored views that are right. A recursion and a lateral `unnest` beside another table still give no order, which SQL leaves open.
+**Fix.** All such calls of a `SELECT` break ties by the values of all of them. An error counts as NULL there (R560). If one has no ordering and the only `FROM` item contains a `VALUES` or a series, the `SELECT` is bound again with their order. Ordering those always was rejected, since it would sort every large series and change the plans of stored views that are right. A recursion and a lateral `unnest` beside another table still give no order, which SQL leaves open.
 
 **Cost.** The sort keys are longer. The upgrade rebuilds the views with such calls.
 

@@ -4,6 +4,7 @@ CREATE TABLE people (team integer, name text, amount integer);
 SELECT team, split_part(string_agg(amount::text, ','), ',', (strpos(string_agg(name, ','), 'a') + 1) / 2) FROM people WHERE team = 1 GROUP BY team;
 SELECT split_part(string_agg(amount::text, ',' ORDER BY team), ',', (strpos(string_agg(name, ',' ORDER BY team), 'a') + 1) / 2) FROM people;
 SELECT split_part(string_agg(amount::text, ',') FILTER (WHERE amount > 0), ',', (strpos(string_agg(name, ','), 'a') + 1) / 2) FROM people;
+SELECT length(names) FROM (SELECT string_agg(name, ',') AS names, string_agg((1 / (amount - 100))::text, ',') FROM people) s;
 SELECT string_agg(n::text, ',') FROM generate_series(8, 12) n;
 SELECT string_agg(n::text, ',') FROM (SELECT n FROM generate_series(3, 1, -1) n WHERE n > 1) s;
 SELECT name, (SELECT string_agg(part, '/') FROM (VALUES ('z'), (name), ('m')) v (part)) FROM people;

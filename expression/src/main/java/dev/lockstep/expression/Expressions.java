@@ -210,4 +210,16 @@ public final class Expressions {
         Expression operand = call.arguments().getFirst();
         return operand instanceof Expression.Cast cast ? cast.getChildren().getFirst() : operand;
     }
+
+    /** Returns the depth of {@code expression} once its columns are replaced by expressions of {@code inputDepths}. Any other column has depth 1. */
+    public static int computeDepth(Expression expression, List<Integer> inputDepths) {
+        if (expression instanceof ColumnReference column && column.index() < inputDepths.size()) {
+            return inputDepths.get(column.index());
+        }
+        int operandDepth = 0;
+        for (Expression operand : expression.getChildren()) {
+            operandDepth = Math.max(operandDepth, computeDepth(operand, inputDepths));
+        }
+        return operandDepth + 1;
+    }
 }

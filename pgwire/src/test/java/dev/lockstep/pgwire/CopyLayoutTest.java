@@ -28,7 +28,7 @@ final class CopyLayoutTest {
             a text, b text         @ CSV HEADER DELIMITER '|' @ a,b/Smith, J|rent/x,y/         @ divided by '|' or by ','
             code text, rate numeric @ CSV HEADER              @ Rates/code;rate/USD;0,92/      @ divided by ',' or by ';'
             code text, rate numeric @ CSV HEADER              @ sep=;/code;rate/USD;0,92/      @ divided by ',' or by ';'
-            code text, rate numeric @ CSV HEADER              @ code;rate/USD;0,92//           @ divided by ',' or by ';'
+            code text, rate numeric @ CSV HEADER              @ code;rate/USD;0,92/           @ divided by ',' or by ';'
             code text, rate numeric @ CSV HEADER              @ ccy;px/USD;0,92/,,/            @ divided by ',' or by ';'
             code text, rate numeric @ CSV                     @ USD;0,92/GBP;1,17//            @ divided by ',' or by ';'
             code text, rate numeric @ CSV HEADER              @ Rates/code;rate/USD;0.92//     @ [USD|0.92]

@@ -198,11 +198,15 @@ public final class SessionSettings {
         return parseMillis(getValue(STATEMENT_TIMEOUT));
     }
 
+    boolean readsStrictly() {
+        return getValue(MAX_STALENESS).equalsIgnoreCase(OFF);
+    }
+
     /** Returns the options of a read on a connection that has seen {@code seenTimestamp}. */
     ReadOptions getReadOptions(long seenTimestamp) {
         String maxStaleness = getValue(MAX_STALENESS);
         String minTimestamp = getValue(MIN_TIMESTAMP);
-        boolean isStrict = maxStaleness.equalsIgnoreCase(OFF);
+        boolean isStrict = readsStrictly();
         boolean hasMinTimestamp = !minTimestamp.equalsIgnoreCase(OFF);
         if (!isStrict && !hasMinTimestamp) {
             throw new LockstepException(

@@ -204,11 +204,26 @@ public final class SqlSession {
     public PreparedStatement prepare(ParsedStatement parsed, List<DataType> declaredTypes) {
         Supplier<PreparedStatement> describer = () -> {
             openTransaction().refreshCatalog(parsed);
+            long cachedVersion = backend.getCachedCatalog().getVersion();
             StatementDescription description = describeStatement(parsed, declaredTypes);
+            // The client converts its parameters and results by these types, which another gateway may have changed.
+            if (description.readsRelations()
+                    && readsNewestCatalog(parsed)
+                    && waiter.await(backend.fetchCatalog()).getVersion() != cachedVersion) {
+                description = describeStatement(parsed, declaredTypes);
+            }
             return new PreparedStatement(
                     parsed, declaredTypes, description.parameterTypes(), description.resultColumns());
         };
         return isPlainRollback(parsed) ? runWithoutTimeout(describer) : runPreparation(describer);
+    }
+
+    /** Returns whether an execution of the statement would take a new strict snapshot. */
+    private boolean readsNewestCatalog(ParsedStatement parsed) {
+        return settings.readsStrictly()
+                && !(parsed.syntax() instanceof StatementSyntax.SchemaChange)
+                && openTransaction().findSnapshot() == null
+                && binder.findAsOfTimestamp(parsed, List.of()) == null;
     }
 
     /** Describes a query against the catalog of the transaction's snapshot, as {@link SnapshotBinder} will bind it. */

@@ -72,9 +72,8 @@ final class InterpretedStackDepthTest {
         try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
             SqlSession session = backend.openSession();
             Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY); INSERT INTO items VALUES (1)");
-            for (String output : List.of("id", "sum(id)")) {
-                String query =
-                        "WITH s0 AS (TABLE items), %s SELECT %s FROM s30 WHERE id > 0".formatted(commonTables, output);
+            for (String output : List.of("id FROM s30", "sum(id) FROM s30", "id FROM s30 WHERE id > 0")) {
+                String query = "WITH s0 AS (TABLE items), %s SELECT %s".formatted(commonTables, output);
                 Scripts.runScript(
                         session, "DROP MATERIALIZED VIEW IF EXISTS v; CREATE MATERIALIZED VIEW v AS " + query);
 

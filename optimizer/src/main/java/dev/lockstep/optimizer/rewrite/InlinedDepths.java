@@ -2,8 +2,6 @@ package dev.lockstep.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.expression.Expression;
-import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -50,17 +48,7 @@ final class InlinedDepths {
     }
 
     private static List<Integer> computeDepths(LogicalPlan node, List<Integer> inputDepths) {
-        return Scalars.mapAll(LogicalPlans.getExpressions(node), expression -> computeDepth(expression, inputDepths));
-    }
-
-    private static int computeDepth(Expression expression, List<Integer> inputDepths) {
-        if (expression instanceof ColumnReference column && column.index() < inputDepths.size()) {
-            return inputDepths.get(column.index());
-        }
-        int operandDepth = 0;
-        for (Expression operand : expression.getChildren()) {
-            operandDepth = Math.max(operandDepth, computeDepth(operand, inputDepths));
-        }
-        return operandDepth + 1;
+        return Scalars.mapAll(
+                LogicalPlans.getExpressions(node), expression -> Expressions.computeDepth(expression, inputDepths));
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the {@link CopyLayout} of a file from its first {@code records}. It is the one that the options declare unless
- * PostgreSQL would refuse those records. No other layout skips a line that may be data, or splits what may be one value.
+ * PostgreSQL would refuse those records, or their header shows another delimiter. No other layout skips a line that may be data, or splits what may be one value.
  */
 record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions options, SqlTimeZone zone) {
     private static final String COMMON_DELIMITERS = ",;\t|";
@@ -92,7 +92,9 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
             for (char delimiter : (options.delimiter() + COMMON_DELIMITERS).toCharArray()) {
                 List<String> fields = normalizeNames(splitRecord(index, delimiter));
                 if (fields.equals(names)) {
-                    return index == 0 && fitsRows(declared) ? declared : followHeader(index, delimiter);
+                    // A header with semicolons shows that the commas of the rows are decimal ones.
+                    boolean allowsDeclared = index == 0 && (delimiter == options.delimiter() || delimiter == ',');
+                    return allowsDeclared && fitsRows(declared) ? declared : followHeader(index, delimiter);
                 }
                 checkColumnOrder(fields, names);
             }

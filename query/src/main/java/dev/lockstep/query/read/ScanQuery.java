@@ -5,6 +5,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +45,15 @@ record ScanQuery(int relationId, Expression filter, List<Expression> projections
         return new ScanQuery(relationId, Expressions.TRUE, columns, UNLIMITED);
     }
 
+    /** Returns whether the expressions of {@code consumer} stay within the depth limit if they get the projections in place of their columns. */
+    boolean canBeInlinedInto(LogicalPlan consumer) {
+        List<Integer> depths = projections.stream()
+                .map(projection -> Expressions.computeDepth(projection, List.of()))
+                .toList();
+        return LogicalPlans.getExpressions(consumer).stream()
+                .allMatch(expression -> Expressions.computeDepth(expression, depths) <= Expressions.MAX_DEPTH);
+    }
+
     private @Nullable ScanQuery applyOperator(LogicalPlan.UnaryPlan operator) {
         // Substituting computed columns repeatedly would grow the expressions exponentially.
         boolean isPlain = projections.stream().allMatch(ColumnReference.class::isInstance);
@@ -51,7 +61,7 @@ record ScanQuery(int relationId, Expression filter, List<Expression> projections
             case LogicalPlan.Project project
             when isPlain
                     || project.expressions().stream().allMatch(ColumnReference.class::isInstance)
-                    || usesComputedColumnsOnce(project) ->
+                    || (usesComputedColumnsOnce(project) && canBeInlinedInto(project)) ->
                 new ScanQuery(
                         relationId,
                         filter,

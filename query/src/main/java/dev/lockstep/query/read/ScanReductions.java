@@ -108,7 +108,7 @@ final class ScanReductions {
                         : null;
                 if (scan != null && isShared) {
                     readCounts.add(scan.relationId());
-                } else if (scan != null && scan.limit() == LogicalPlan.TopK.UNLIMITED) {
+                } else if (scan != null && scan.limit() == LogicalPlan.TopK.UNLIMITED && scan.canBeInlinedInto(node)) {
                     addScan(node, scan);
                 }
             }

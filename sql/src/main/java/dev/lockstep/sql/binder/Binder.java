@@ -101,7 +101,7 @@ public final class Binder {
 
     /** Binds the CREATE of view {@code name}, and returns that view, with {@code zone} only if its plan depends on that. */
     public static CatalogView bindCreatedView(Catalog catalog, ParsedStatement parsed, String name, SqlTimeZone zone) {
-        return runBinder(catalog, List.of(), zone, binder -> {
+        return runBinder(catalog, catalog, List.of(), zone, binder -> {
             Statement.ChangeCatalog change =
                     (Statement.ChangeCatalog) binder.bindTopLevel(parsed).statement();
             return ((CatalogView) requireNonNull(change.catalog()).getRelation(name))
@@ -205,16 +205,14 @@ public final class Binder {
                                     inference.bindTopLevel(parsed);
                                     return inference.context.getParameterUses();
                                 }));
-        return new StatementDescription(
-                types,
-                runBinder(
-                                catalog,
-                                targetCatalog,
-                                createParameters(types),
-                                SqlTimeZone.UTC,
-                                binder -> binder.bindTopLevel(parsed))
-                        .statement()
-                        .getResultColumns());
+        return runBinder(catalog, targetCatalog, createParameters(types), SqlTimeZone.UTC, binder -> {
+            Statement statement = binder.bindTopLevel(parsed).statement();
+            return new StatementDescription(
+                    types,
+                    statement.getResultColumns(),
+                    statement instanceof Statement.Subscribe
+                            || !binder.context.getReferencedRelationIds().isEmpty());
+        });
     }
 
     /** Binds the row filter of a feed: a predicate over the view's columns, without subqueries and {@code now()}. */

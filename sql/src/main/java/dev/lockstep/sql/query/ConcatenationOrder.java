@@ -32,8 +32,9 @@ final class ConcatenationOrder {
                         .forEach(values::add);
             }
         }
-        List<SortKey> tieBreakers =
-                values.stream().map(value -> new SortKey(value, false, false)).toList();
+        List<SortKey> tieBreakers = values.stream()
+                .map(value -> new SortKey(concatenations.size() > 1 ? discardError(value) : value, false, false))
+                .toList();
         return level.getAggregates().keySet().stream()
                 .map(call -> concatenatesRows(call)
                         ? new AggregateCall(
@@ -50,6 +51,14 @@ final class ConcatenationOrder {
     static boolean hasUnorderedCall(QueryLevel level) {
         return level.getAggregates().keySet().stream()
                 .anyMatch(call -> concatenatesRows(call) && call.ordering().isEmpty());
+    }
+
+    /** A call must not report the errors of another, whose result may be unused. */
+    private static Expression discardError(Expression value) {
+        return new Expression.Case(
+                List.of(new Expression.When(Plans.testError(value), new Expression.Literal(null, value.type()))),
+                value,
+                value.type());
     }
 
     private static boolean concatenatesRows(AggregateCall call) {
