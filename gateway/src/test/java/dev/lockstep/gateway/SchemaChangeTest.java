@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.core.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -288,17 +289,24 @@ class SchemaChangeTest {
     }
 
     @Test
-    void refusesAPastReadOfAViewThatGetsOtherColumnsMeanwhile() {
+    void keepsAPastReadOfAViewThatGetsOtherColumnsMeanwhile() {
         long before =
                 client.query(List.of("TABLE " + name), QueryOptions.STRICT).timestamp();
         String read = "SELECT * FROM %s_rows AS OF %d".formatted(name, before);
         SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
         session.executeScript("BEGIN;" + read, _ -> {});
         execute("CREATE OR REPLACE MATERIALIZED VIEW @_rows AS TABLE @");
+        execute("UPDATE @ SET balance = 0");
         cluster.gateways.getLast().fetchCatalog().join();
-        assertThatThrownBy(
-                        () -> session.executeScript(read, rows -> rows.cursor().fetchBatch()))
-                .hasMessageContaining("got other columns");
+        List<List<Long>> blockRows = new ArrayList<>();
+        session.executeScript(read, rows -> {
+            for (Batch batch; (batch = rows.cursor().fetchBatch()) != null; ) {
+                for (int row = 0; row < batch.getRowCount(); row++) {
+                    blockRows.add(List.of(batch.getWord(0, row), batch.getWord(1, row)));
+                }
+            }
+        });
+        assertThat(blockRows).containsExactlyInAnyOrder(List.of(1L, 10L), List.of(2L, 20L));
         assertThat(query(read)).containsExactlyInAnyOrder(List.of(1L, 10L), List.of(2L, 20L));
     }
 
