@@ -1,6 +1,5 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.core.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Producer;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.Pools;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.Catalog;

@@ -102,7 +102,7 @@ final class PreparedTableTest {
         assertThat(findOutcome(canceled, "ALTER TABLE t ADD a int, ADD b boolean; " + REPLACE))
                 .isNotEqualTo("ok");
 
-        runScript(other, "ALTER TABLE t %s; %s".formatted(actions, REPLACE));
+        runScript(other, "ALTER TABLE t %s; %s WHERE a IS NULL AND c IS NULL".formatted(actions, REPLACE));
 
         assertThat(backend.getCachedCatalog().getTable("t").columns()).hasSizeLessThanOrEqualTo(6);
     }
