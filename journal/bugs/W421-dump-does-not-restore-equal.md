@@ -6,8 +6,8 @@
 
 **Cause.** The dump had the view's text as written, internal names of functions, constants without their types, and a constraint name of over 63 characters. `COPY FROM` skips a byte-order mark.
 
-**Fix.** A plain view's displayed text has the offset of each constant for which that leaves the plan unchanged. Defaults are printed in SQL syntax with typed constants, and the key's name is truncated. `COPY TO` escapes a leading U+FEFF; keeping the mark in the text format was rejected, since editors write one far more often than values begin with one.
+**Fix.** A plain view's displayed text has the offset of each constant that is an instant (see W561). Defaults are printed in SQL syntax with typed constants, and the key's name is truncated. `COPY TO` escapes a leading U+FEFF; keeping the mark in the text format was rejected, since editors write one far more often than values begin with one.
 
-**Cost.** The first display of a plain view with quoted times binds it several times.
+**Cost.** The first display of a plain view with quoted constants binds it.
 
 **Test.** `DefinitionTest`; `CopyOutputTest.writesALeadingByteOrderMarkSoThatItIsLoadedAgain`.

@@ -80,6 +80,24 @@ class DefinitionTest {
         comparison.compareRelation("v", "in another zone");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT at FROM t UNION ALL SELECT '2027-01-04'",
+                "SELECT at >= '2027-01-04', count(*) FROM t WHERE note = '2027-01-04' GROUP BY at >= '2027-01-04'",
+                "SELECT note FROM t WHERE at = ANY ('{2027-01-04 00:30, NULL}'::timestamptz[]) AND note = ANY ('{2027-01-04}')"
+            })
+    void displaysTheOffsetsOfOnlyTheConstantsThatAreInstants(String query) {
+        comparison.setTimeZone("Europe/Rome");
+        comparison.execute(
+                "CREATE TABLE t (at timestamptz, note text); INSERT INTO t VALUES ('2027-01-04 00:30', '2027-01-04'); CREATE VIEW v AS "
+                        + query);
+
+        comparison.setTimeZone("UTC");
+
+        comparison.compareRelation("v", "in another zone");
+    }
+
     @Test
     void keepsTheZoneOfAViewWhoseInputIsReplaced() {
         comparison.setTimeZone("Asia/Tokyo");

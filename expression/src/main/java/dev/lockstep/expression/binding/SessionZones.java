@@ -19,6 +19,7 @@ import dev.lockstep.expression.function.Overload;
 import dev.lockstep.expression.text.TextInput;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,7 +32,16 @@ public final class SessionZones {
     private static final SqlTimeZone EASTERN_ZONE = TimeZoneNames.getFixedZone(1);
     private static final SqlTimeZone WESTERN_ZONE = TimeZoneNames.getFixedZone(-1);
 
+    private static final ScopedValue<List<String>> PARSED_CONSTANTS = ScopedValue.newInstance();
+
     private SessionZones() {}
+
+    /** Runs {@code binder}, and returns the very strings that it has read as quoted timestamptz constants. */
+    public static List<String> collectConstants(Runnable binder) {
+        List<String> texts = new ArrayList<>();
+        ScopedValue.where(PARSED_CONSTANTS, texts).run(binder);
+        return texts;
+    }
 
     /** Returns whether the root of {@code node} needs the session's zone and names none. */
     public static boolean needsZone(Expression node) {
@@ -87,6 +97,9 @@ public final class SessionZones {
 
     /** Parses a quoted timestamptz constant, or defers that if the text names no zone. Invalid text throws. */
     static Expression parseConstant(String text) {
+        if (PARSED_CONSTANTS.isBound()) {
+            PARSED_CONSTANTS.get().add(text);
+        }
         ValuePool pool = new ValuePool();
         byte[] bytes = text.getBytes(UTF_8);
         long word = TextInput.parse(bytes, 0, bytes.length, DataType.TIMESTAMPTZ, pool);

@@ -25,7 +25,7 @@ record CopyLayout(
     static LockstepException createAmbiguityError(char delimiter, char otherDelimiter) {
         return LockstepException.format(
                 ErrorCode.BAD_COPY_FORMAT,
-                "the fields may be divided by '%s' or by '%s'; name the delimiter with the DELIMITER option, and remove titles and empty lines",
+                "the fields may be divided by '%s' or by '%s'; name the delimiter with the DELIMITER option, and remove titles, empty lines and extra columns",
                 formatDelimiter(delimiter),
                 formatDelimiter(otherDelimiter));
     }

@@ -162,7 +162,7 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
 
     /**
      * Selects another delimiter only if it alone gives every record the right number of fields. It is never the comma, which
-     * is common within numbers and names.
+     * is common within numbers and names. Throws if the declared one also divides the header or, without one, any row.
      */
     private char detectDelimiter(int fromIndex) {
         int[] matching = (options.delimiter() + COMMON_DELIMITERS)
@@ -171,9 +171,15 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
                 .filter(delimiter -> listRowIndexes(fromIndex)
                         .allMatch(index -> splitRecord(index, (char) delimiter).size() == columns.size()))
                 .toArray();
-        return columns.size() > 1 && matching.length == 1 && matching[0] != ','
-                ? (char) matching[0]
-                : options.delimiter();
+        if (columns.size() == 1 || matching.length != 1 || matching[0] == ',' || matching[0] == options.delimiter()) {
+            return options.delimiter();
+        }
+        if (listRowIndexes(fromIndex)
+                .limit(options.header() ? 1 : Long.MAX_VALUE)
+                .anyMatch(index -> splitRecord(index, options.delimiter()).size() > 1)) {
+            throw CopyLayout.createAmbiguityError(options.delimiter(), (char) matching[0]);
+        }
+        return (char) matching[0];
     }
 
     /** A file has extra columns if all its lines have them. With commas, which may be within values, that must include a header. */

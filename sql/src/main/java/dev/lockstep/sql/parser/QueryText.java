@@ -1,12 +1,14 @@
 package dev.lockstep.sql.parser;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.TableSyntax.NamedTable;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,27 +92,23 @@ public final class QueryText {
         return (Character.isWhitespace(queryText.charAt(span.start - 1)) ? "" : " ") + text + " ";
     }
 
-    /** Returns the values of the quoted constants of {@code queryText}, in order. */
-    public static List<String> listStrings(String queryText) {
-        return listStringTokens(queryText).stream().map(Token::text).toList();
-    }
-
-    /** Returns {@code queryText} with other values for the constants whose indexes in {@link #listStrings} are the keys of {@code values}. */
-    public static String replaceStrings(String queryText, SortedMap<Integer, String> values) {
-        List<Token> tokens = listStringTokens(queryText);
+    /**
+     * Returns {@code queryText} with other values for its quoted constants. {@code editor} gets the query and the very strings that its syntax
+     * has for them, and returns one value for each.
+     */
+    public static String replaceStrings(String queryText, BiFunction<QuerySyntax, List<String>, List<String>> editor) {
+        TokenStream tokens = new TokenStream(queryText);
+        List<Token> strings = tokens.listTokens(Token.Kind.STRING);
+        List<String> values = editor.apply(new QueryParser(tokens).parseQuery(), Lists.transform(strings, Token::text));
         return applyEdits(
                 queryText,
-                values.entrySet().stream()
-                        .map(value -> new Edit(
-                                tokens.get(value.getKey()).start(),
-                                tokens.get(value.getKey()).end(),
-                                "'" + value.getValue().replace("'", "''") + "'")));
-    }
-
-    private static List<Token> listStringTokens(String queryText) {
-        return Lexer.tokenize(queryText).stream()
-                .filter(token -> token.kind() == Token.Kind.STRING)
-                .toList();
+                IntStream.range(0, strings.size())
+                        .filter(index ->
+                                !values.get(index).equals(strings.get(index).text()))
+                        .mapToObj(index -> new Edit(
+                                strings.get(index).start(),
+                                strings.get(index).end(),
+                                "'" + values.get(index).replace("'", "''") + "'")));
     }
 
     /** Returns {@code name} with quotes if it needs them. */

@@ -62,6 +62,10 @@ final class TokenStream {
         return column;
     }
 
+    List<Token> listTokens(Kind kind) {
+        return tokens.stream().filter(token -> token.kind() == kind).toList();
+    }
+
     Token peek() {
         return peek(0);
     }
