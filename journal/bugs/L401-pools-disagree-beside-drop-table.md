@@ -14,4 +14,6 @@
 
 **Cost.** Such DDL and waiting input take alternate timestamps. The upgrade rebuilds the views of all other pools, whose cursors expire.
 
+**A mistake in the test.** Its first form rarely made both requests wait for one timestamp, so one seed had no disagreement to detect. It now asserts whether a timestamp was shared.
+
 **Tests.** `PoolAgreementTest`, and `ReleasedDamageIT` for the upgrade.

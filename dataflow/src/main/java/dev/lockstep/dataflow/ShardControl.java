@@ -98,6 +98,7 @@ public final class ShardControl {
         supervisor = newSupervisor;
         limiter = new WorkLimiter(shard, newSupervisor, proposer, Pools.isDefault(plans.getPool()));
         shard.timer().setClock(newSupervisor::getNanos);
+        shard.timer().setBlockCounter(shard.store()::getDecodedBlockCount);
     }
 
     /** Charges the operators' heap to {@code account}, which the shards of one replica share. */

@@ -19,6 +19,10 @@ final class TestSupervisor implements ShardSupervisor {
     private List<ViewFailure> failures = List.of();
     private long nanos;
 
+    void advanceClock(long addedNanos) {
+        nanos += addedNanos;
+    }
+
     @Override
     public long getNanos() {
         nanos += nanosPerReading;

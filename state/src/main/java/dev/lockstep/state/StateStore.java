@@ -156,6 +156,11 @@ public final class StateStore implements AutoCloseable {
         return hashes;
     }
 
+    /** See {@link BlockIndexCache#getDecodedBlockCount}. */
+    public long getDecodedBlockCount() {
+        return blockIndexes.getDecodedBlockCount();
+    }
+
     public RunReader createRunReader(TableLayout layout) {
         return new RunReader(layout, pool, blockIndexes);
     }

@@ -111,6 +111,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private long flaggedTimestamp;
     private boolean hasOtherSemantics = true;
     private boolean isYielding;
+    private boolean isCheckingLease;
 
     /** Starts restoring the checkpoint of {@code layout}. See {@link HeapBudget#openAccount} for {@code heapConflictListener}. */
     Replica(WorkerContext context, Topology topology, Layout layout, Runnable heapConflictListener) {
@@ -256,7 +257,8 @@ final class Replica implements ReplicaSupervisor.Listener {
                         checksums,
                         timestamp -> timestamp == flaggedTimestamp
                                 || timestamp == topology.getSeal().timestamp())),
-                votes);
+                votes,
+                heap.getLimitBytes());
     }
 
     /** Returns whether this replica is evicted, or is stale and a new one could start from a later timestamp. */
@@ -302,7 +304,29 @@ final class Replica implements ReplicaSupervisor.Listener {
             close();
         } else if (phase == Phase.RUNNING) {
             checkpointer.adoptCheckpoint(topology.checkpoint(), completedTimestamp);
+            if (parts.hasFailingPoll() && newestTimestamp > getLeasedTimestamp() && !isCheckingLease) {
+                checkLease(getLeasedTimestamp());
+            }
         }
+    }
+
+    /** Stops if the checkpoint at {@code leasedTimestamp} has been released. Polled reads also fail in an outage of cold storage, which steps survive. */
+    private void checkLease(long leasedTimestamp) {
+        isCheckingLease = true;
+        context.getEnvironment()
+                .whenComplete(
+                        context.coordinator().isCheckpointRetained(leasedTimestamp),
+                        isRetained -> {
+                            isCheckingLease = false;
+                            if (!isRetained && phase == Phase.RUNNING && leasedTimestamp == getLeasedTimestamp()) {
+                                LOGGER.warn(
+                                        "Stopping group={}, whose lease on checkpoint timestamp={} has expired",
+                                        groupIndex,
+                                        leasedTimestamp);
+                                close();
+                            }
+                        },
+                        _ -> isCheckingLease = false);
     }
 
     /** Stops the replica and frees its state. Idempotent. */

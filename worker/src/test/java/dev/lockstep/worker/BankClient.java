@@ -119,6 +119,10 @@ final class BankClient {
         return sequencers.submit(List.of(new InputEntry(null, 0, 1, 0, chunks)), catalog.getVersion());
     }
 
+    SequencerClient getSequencers() {
+        return sequencers;
+    }
+
     WorkerClient getWorkers() {
         return workers;
     }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,31 @@ class OffloadedStateTest {
                 .containsOnlyKeys(List.of(0L, NOTE_COUNT / 2), List.of(1L, NOTE_COUNT / 2 - DELETED_COUNT));
         assertThat(scanPairs("notes")).hasSize((int) (NOTE_COUNT - DELETED_COUNT));
         cluster.verifyResults();
+    }
+
+    /** The first log nodes stand for cold storage. Their parts stay leased, while later checkpoints go to other nodes. */
+    @Test
+    void keepsItsReplicasWhileQueriesCannotReadLeasedParts() {
+        insertNotes(PADDING);
+        cluster.runForSeconds(12);
+        cluster.getWorkers().forEach(node -> cluster.restartWorker(node, WORKER.withStorage(new StorageOptions(1, 0))));
+        List<SimulatedNode> firstLogNodes = cluster.getLogNodes();
+        IntStream.range(0, 3).forEach(_ -> cluster.addLogNode());
+        cluster.runForSeconds(12);
+        firstLogNodes.forEach(SimulatedNode::kill);
+        cluster.runForSeconds(12);
+        List<Long> generations = cluster.getGenerations(cluster.getWorkers().getFirst());
+        long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+
+        for (int second = 0; second < 30; second++) {
+            CompletableFuture<?> scan = cluster.getClient().scanPairs("notes");
+            assertThat(cluster.observePhases(cluster.getWorkers().getFirst(), Duration.ofSeconds(1)))
+                    .containsExactly(Phase.RUNNING);
+            assertThat(scan).isNotCompleted();
+        }
+
+        assertThat(cluster.getGenerations(cluster.getWorkers().getFirst())).isEqualTo(generations);
+        assertThat(cluster.getStatus().checkpointTimestamp()).isGreaterThan(checkpointTimestamp + 20_000);
     }
 
     @Test

@@ -8,6 +8,8 @@ import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +40,8 @@ final class PoolAgreementTest {
         try (TestCluster cluster = startCluster(seed)) {
             List<Long> generations = getPoolGenerations(cluster);
 
-            dropTablesDuringBackfill(cluster, seed, cluster.getClient()::changeCatalogAndInvalidateInput);
+            assertThat(dropTablesDuringBackfill(cluster, seed, cluster.getClient()::changeCatalogAndInvalidateInput))
+                    .isFalse();
 
             assertThat(getPoolGenerations(cluster)).isEqualTo(generations);
         }
@@ -51,7 +54,8 @@ final class PoolAgreementTest {
         try (TestCluster cluster = startCluster(seed)) {
             List<Long> generations = getPoolGenerations(cluster);
 
-            dropTablesDuringBackfill(cluster, seed, cluster.getClient()::changeCatalog);
+            assertThat(dropTablesDuringBackfill(cluster, seed, cluster.getClient()::changeCatalog))
+                    .isTrue();
 
             cluster.waitUntil(_ -> getPoolStatus(cluster).isServing());
             List<Long> newGenerations = getPoolGenerations(cluster);
@@ -70,6 +74,27 @@ final class PoolAgreementTest {
         }
     }
 
+    /** A change that reads expiring rows must directly follow the paused timestamp, and every pool must have computed that. */
+    @Test
+    void pausesInputAfterATimestampThatAStoppedPoolComputes() {
+        try (TestCluster cluster = startCluster(0)) {
+            SequencerClient sequencers = cluster.getClient().getSequencers();
+            cluster.waitFor(cluster.getClient()
+                    .changeCatalog("CREATE MATERIALIZED VIEW total WITH (pool = '%s') AS SELECT count(*) FROM accounts"
+                            .formatted(POOL)));
+            cluster.getWorkers().subList(4, 6).forEach(SimulatedNode::kill);
+            cluster.runForSeconds(2);
+
+            cluster.waitFor(sequencers.pauseInput());
+
+            long timestamp = cluster.waitFor(sequencers.getStrictTimestamp()).timestamp();
+            assertThat(cluster.waitFor(sequencers.fetchRecords(timestamp - 1, 1))
+                            .getFirst()
+                            .findStep(POOL))
+                    .isNotNull();
+        }
+    }
+
     private static TestCluster startCluster(long seed) {
         TestCluster cluster =
                 new TestCluster(seed, 4, TestCluster.WORKER.withDataflow(OPTIONS), TestCluster.COORDINATOR);
@@ -82,8 +107,8 @@ final class PoolAgreementTest {
         return cluster;
     }
 
-    /** The backfill is in the default pool for an even {@code seed}. */
-    private static void dropTablesDuringBackfill(
+    /** Returns whether a drop has shared its timestamp with a write of its table. The backfill is in the default pool for an even {@code seed}. */
+    private static boolean dropTablesDuringBackfill(
             TestCluster cluster, long seed, Function<String, CompletableFuture<OptionalLong>> committer) {
         BankClient client = cluster.getClient();
         Random random = new Random(seed);
@@ -93,14 +118,20 @@ final class PoolAgreementTest {
         cluster.waitFor(client.changeCatalog(
                 "CREATE MATERIALIZED VIEW slow WITH (pool = '%s') AS SELECT id + balance AS total FROM accounts"
                         .formatted(seed % 2 == 0 ? Pools.DEFAULT : POOL)));
+        boolean hasSharedTimestamp = false;
         for (int index = 0; index < tableCount; index++) {
             BlobSlice chunk = cluster.waitFor(client.saveConditionalInsert("audit_" + index, index));
+            // Both requests then wait for the interval after this timestamp.
+            cluster.waitFor(client.commitChunks(List.of(chunk)));
             CompletableFuture<List<EntryOutcome>> outcomes = client.commitChunks(List.of(chunk));
-            cluster.runFor(Duration.ofMillis(random.nextInt(10)));
-            cluster.waitFor(committer.apply("DROP TABLE audit_" + index));
-            cluster.waitFor(outcomes);
+            cluster.runFor(Duration.ofMillis(random.nextInt(index + 1)));
+            long dropTimestamp = cluster.waitFor(committer.apply("DROP TABLE audit_" + index))
+                    .orElseThrow();
+            hasSharedTimestamp |= cluster.waitFor(outcomes).getFirst() instanceof EntryOutcome.Accepted accepted
+                    && accepted.timestamp() == dropTimestamp;
         }
         cluster.runFor(Duration.ofMillis(2 * VoteChecksum.INTERVAL_MILLIS));
+        return hasSharedTimestamp;
     }
 
     private static WorkerClusterStatus getPoolStatus(TestCluster cluster) {

@@ -45,6 +45,7 @@ final class TestCluster implements AutoCloseable {
 
     final Simulation simulation;
     private final Map<Address, SimulatedNode> workers = new LinkedHashMap<>();
+    private final List<SimulatedNode> logNodes = new ArrayList<>();
     private final Map<Address, WorkerNode> processes = new HashMap<>();
     private final Map<Address, WorkerConfiguration> configurations = new HashMap<>();
     private UnaryOperator<Environment> workerDecorator = UnaryOperator.identity();
@@ -74,11 +75,7 @@ final class TestCluster implements AutoCloseable {
             sequencer = new SequencerNode(messenger, configuration, describeNode("sequencer", NodeRole.SEQUENCER));
             new WorkerCoordinator(messenger, sequencer, coordinator.withInitialWorkerCount(workerCount));
         });
-        for (String name : List.of("log1", "log2", "log3")) {
-            simulation.addNode(
-                    new Address(name, 1),
-                    environment -> new LogService(new Messenger(environment), SEEDS, describeNode(name, NodeRole.LOG)));
-        }
+        IntStream.range(0, 3).forEach(_ -> addLogNode());
         IntStream.range(0, workerCount).forEach(_ -> addWorker(worker));
         gateway = simulation.addNode(new Address("gateway", 1), environment -> {
             Messenger messenger = new Messenger(environment);
@@ -107,6 +104,17 @@ final class TestCluster implements AutoCloseable {
 
     WorkerNode getProcess(SimulatedNode worker) {
         return processes.get(worker.getAddress());
+    }
+
+    void addLogNode() {
+        String name = "log" + (logNodes.size() + 1);
+        logNodes.add(simulation.addNode(
+                new Address(name, 1),
+                environment -> new LogService(new Messenger(environment), SEEDS, describeNode(name, NodeRole.LOG))));
+    }
+
+    List<SimulatedNode> getLogNodes() {
+        return List.copyOf(logNodes);
     }
 
     SimulatedNode addWorker(WorkerConfiguration configuration) {

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Suggests suspending the views that hold back a timestamp. It counts only the thread's CPU time, and allows time in proportion
- * to the rows involved, so that a pause, a busy machine or a large transaction suspends nothing.
+ * to the rows involved, so that a pause, a busy machine or a large transaction suspends nothing. Neither does reading runs.
  *
  * <ul>
  *   <li>An operator is suspended within a timestamp if its work is not linear in its input, output and state.
@@ -133,6 +133,7 @@ public final class WorkLimiter {
         nextCheckNanos = timer.getStepNanos() + CHECK_INTERVAL_NANOS;
         double cpuShare = Math.min(1, (double) (supervisor.getThreadCpuNanos() - startCpuNanos) / timer.getStepNanos());
         Map<StreamOperator, Long> nanosBySink = new LinkedHashMap<>();
+        Map<StreamOperator, Long> computeNanosBySink = new LinkedHashMap<>();
         for (StreamOperator operator : timer.getStepOperators()) {
             long nanos = operator.getUsage().getStepNanos();
             if (operator.hasFailed() || Math.max(nanos, operator.getUsage().getAmplifiedNanos()) < MILLI_NANOS) {
@@ -142,12 +143,16 @@ public final class WorkLimiter {
                 return;
             }
             Iterables.filter(ViewErrors.listDependents(List.of(operator)), SinkOperator.class)
-                    .forEach(sink -> nanosBySink.merge(sink, nanos, Long::sum));
+                    .forEach(sink -> {
+                        nanosBySink.merge(sink, nanos, Long::sum);
+                        computeNanosBySink.merge(sink, operator.getUsage().getStepComputeNanos(), Long::sum);
+                    });
         }
         nanosBySink.keySet().removeIf(StreamOperator::hasFailed);
+        computeNanosBySink.keySet().retainAll(nanosBySink.keySet());
         suspendDroppedViews(nanosBySink);
         if (suspendsSlowViews) {
-            suspendSlowViews(nanosBySink, cpuShare);
+            suspendSlowViews(computeNanosBySink, cpuShare);
         }
     }
 
@@ -163,7 +168,7 @@ public final class WorkLimiter {
         long ownAllowance = MAX_NANOS_PER_HANDLED_ROW * countUnavoidableRows(operator)
                 + NANOS_PER_ROW
                         * (usage.getStepRowCount() + operator.getContext().getRowCount());
-        long ownExcessNanos = getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance);
+        long ownExcessNanos = getExcessNanos(usage.getStepComputeNanos(), cpuShare, ownAllowance);
         long excessNanos = Math.max(
                 ownExcessNanos > MAX_EXCESS_NANOS ? ownExcessNanos - getColdCallNanos(operator) : ownExcessNanos,
                 getExcessNanos(usage.getAmplifiedNanos(), cpuShare, NANOS_PER_ROW * usage.getAmplifiedRowCount()));

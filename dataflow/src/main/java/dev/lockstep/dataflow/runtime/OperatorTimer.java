@@ -7,10 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Attributes a shard's elapsed time to the operator that is running. It reads the clock twice per chunk and operator. */
 public final class OperatorTimer {
+    /** The most time that counts as reading one block of a run: about ten times the usual cost. */
+    private static final long MAX_NANOS_PER_BLOCK = 1_000_000;
+
     private final List<StreamOperator> stepOperators = new ArrayList<>();
     private LongSupplier clock = () -> 0;
     private @Nullable StreamOperator running;
     private @Nullable StreamOperator amplifier;
+    private LongSupplier blockCounter = () -> 0;
+    private long startBlockCount;
     private long stepNumber;
     private long startNanos;
     private long stepNanos;
@@ -20,6 +25,11 @@ public final class OperatorTimer {
     /** Starts measuring with {@code nanosClock}. */
     public void setClock(LongSupplier nanosClock) {
         clock = nanosClock;
+    }
+
+    /** Sets the source of the number of blocks that the shard has read from runs so far. */
+    public void setBlockCounter(LongSupplier counter) {
+        blockCounter = counter;
     }
 
     public void beginStep() {
@@ -33,6 +43,7 @@ public final class OperatorTimer {
     /** Skips the time since the last {@link #chargeInterval}, in which the shard waited. */
     public void resumeStep() {
         startNanos = clock.getAsLong();
+        startBlockCount = blockCounter.getAsLong();
     }
 
     /** Attributes the time since the last call. */
@@ -40,15 +51,19 @@ public final class OperatorTimer {
         long nanos = clock.getAsLong() - startNanos;
         startNanos += nanos;
         stepNanos += nanos;
+        long blockCount = blockCounter.getAsLong() - startBlockCount;
+        startBlockCount += blockCount;
         if (running == null) {
             unattributedNanos += nanos;
             return;
         }
-        longestIntervalNanos = Math.max(longestIntervalNanos, nanos);
+        long readNanos = Math.min(nanos, blockCount * MAX_NANOS_PER_BLOCK);
+        longestIntervalNanos = Math.max(longestIntervalNanos, nanos - readNanos);
+        running.getUsage().stepReadNanos += readNanos;
         running.getUsage().totalNanos += nanos;
         running.getUsage().stepNanos += nanos;
         if (amplifier != null) {
-            amplifier.getUsage().amplifiedNanos += nanos;
+            amplifier.getUsage().amplifiedNanos += nanos - readNanos;
         }
     }
 

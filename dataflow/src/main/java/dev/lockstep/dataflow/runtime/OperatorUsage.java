@@ -5,6 +5,7 @@ public final class OperatorUsage {
     long totalNanos;
     long stepNumber;
     long stepNanos;
+    long stepReadNanos;
     long stepRowCount;
     long amplifiedNanos;
     long amplifiedRowCount;
@@ -18,12 +19,17 @@ public final class OperatorUsage {
         return stepNanos;
     }
 
+    /** Returns {@link #getStepNanos} without the time for reading runs, which depends on the memory budget and not on the view. */
+    public long getStepComputeNanos() {
+        return stepNanos - stepReadNanos;
+    }
+
     /** Returns the rows that the operator has received, examined or emitted. */
     public long getStepRowCount() {
         return stepRowCount;
     }
 
-    /** Returns the time, with that of its consumers, since {@link OperatorTimer#beginAmplification}. */
+    /** Returns the time without reads of runs, with that of its consumers, since {@link OperatorTimer#beginAmplification}. */
     public long getAmplifiedNanos() {
         return amplifiedNanos;
     }
@@ -36,6 +42,7 @@ public final class OperatorUsage {
     void beginStep(long newStepNumber) {
         stepNumber = newStepNumber;
         stepNanos = 0;
+        stepReadNanos = 0;
         stepRowCount = 0;
         amplifiedNanos = 0;
         amplifiedRowCount = 0;

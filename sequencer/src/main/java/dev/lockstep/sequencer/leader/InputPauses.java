@@ -32,6 +32,11 @@ final class InputPauses {
         requests.remove(pauseId);
     }
 
+    /** Returns whether {@link #updatePause} would begin a pause. */
+    boolean isPauseDue(long nowMillis) {
+        return !isPaused && nowMillis >= getWakeMillis();
+    }
+
     /** Ends an expired pause or begins a requested one, and returns whether input is paused. No commit may be in flight. */
     boolean updatePause(long nowMillis) {
         if (nowMillis >= getWakeMillis()) {

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,6 +29,12 @@ public final class PoolSchedule {
     /** Bounds the changes that a pool collects for one step while it catches up. */
     private static final long MAX_STEP_INPUT_BYTES = 256 << 20;
 
+    /** That bound until a worker of the pool has reported its heap to this leader. */
+    private static final long DEFAULT_STEP_INPUT_BYTES = 16 << 20;
+
+    /** A step's deltas count three times against the heap, and several views may repeat a row. */
+    private static final int HEAP_BYTES_PER_INPUT_BYTE = 16;
+
     private static final long MAX_SLACK_MILLIS = 5_000;
 
     private static final class Entry {
@@ -36,6 +43,7 @@ public final class PoolSchedule {
         long completedTimestamp;
         long readyMillis = Long.MIN_VALUE;
         long inputBytes;
+        long maxInputBytes = DEFAULT_STEP_INPUT_BYTES;
         boolean needsSlack;
         boolean isCheckpointRequested;
         byte[] control = new byte[0];
@@ -63,6 +71,17 @@ public final class PoolSchedule {
             entry.readyMillis = nowMillis + Math.min((nowMillis - entry.stepIssueMillis) / 2, MAX_SLACK_MILLIS);
         }
         entry.completedTimestamp = Math.max(entry.completedTimestamp, completedTimestamp);
+    }
+
+    /**
+     * Notes that {@code pool} has state, so that it gets a step for each bounded amount of input, also while it is down.
+     *
+     * @param heapLimitBytes the {@code max_operator_heap} that all its groups have together, if that is known
+     */
+    public void addPool(String pool, OptionalLong heapLimitBytes) {
+        Entry entry = entries.computeIfAbsent(pool, _ -> new Entry());
+        heapLimitBytes.ifPresent(
+                bytes -> entry.maxInputBytes = Math.min(MAX_STEP_INPUT_BYTES, bytes / HEAP_BYTES_PER_INPUT_BYTE));
     }
 
     public void removePool(String pool) {
@@ -125,7 +144,7 @@ public final class PoolSchedule {
     }
 
     private boolean isDue(Entry entry) {
-        return entry.inputBytes >= MAX_STEP_INPUT_BYTES
+        return entry.inputBytes >= entry.maxInputBytes
                 || (entry.completedTimestamp >= entry.stepTimestamp && entry.readyMillis <= clock.getMonotonicMillis())
                 || (!entry.needsSlack && latestTimestamp - entry.completedTimestamp < MAX_PIPELINED_LAG_MILLIS);
     }

@@ -3,6 +3,8 @@ package dev.lockstep.sequencer.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.Pools;
@@ -233,13 +235,15 @@ public final class TimestampIssuer {
                 .removeIf(pending -> nowMillis - pending.receivedMillis() > SubmissionQueue.EXPIRY_MILLIS);
         boolean isWithinBudget = budget.getAdmissionMillis() <= nowMillis;
         boolean hasCatalogChange = !catalogChanges.isEmpty() && catalogBudget.getAdmissionMillis() <= nowMillis;
-        boolean isPaused = pauses.updatePause(nowMillis);
+        boolean awaitsPools = !pools.isLatestComputedBy(listPoolsBeforePause());
+        boolean isPaused = !awaitsPools && pauses.updatePause(nowMillis);
         boolean isAdmitting = !isPaused
                 && isWithinBudget
                 && !pacer.isBacklogFull()
                 && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
         boolean isCollectionNeeded = isAdmitting && collectionStartMillis == null && batches.hasRegisteredGateway();
         boolean hasWork = isCollectionNeeded
+                || awaitsPools
                 || hasCatalogChange
                 || nextControl.length > 0
                 || (pools.hasControl() && followers.getReadyTimestamp() >= state.getLatestTimestamp())
@@ -265,7 +269,7 @@ public final class TimestampIssuer {
         }
         long wakeMillis = Longs.min(
                 dueMillis,
-                pauses.getWakeMillis(),
+                awaitsPools ? Pacer.NEVER : pauses.getWakeMillis(),
                 isWithinBudget ? Pacer.NEVER : budget.getAdmissionMillis(),
                 catalogBudget.getAdmissionMillis() <= nowMillis ? Pacer.NEVER : catalogBudget.getAdmissionMillis());
 
@@ -290,6 +294,18 @@ public final class TimestampIssuer {
         } else if (wakeMillis < timerDueMillis) {
             setTimer(wakeMillis);
         }
+    }
+
+    /**
+     * Returns the pools that must compute the last timestamp before a pause that is due. The paused transaction may require its change
+     * to follow that timestamp directly, so no barrier for the pools can come between.
+     */
+    private List<String> listPoolsBeforePause() {
+        return pauses.isPauseDue(getNowMillis())
+                ? state.getPools().stream()
+                        .filter(pool -> state.getCatalogs().hasEntry(CatalogDifference.POOL_PREFIX + pool))
+                        .toList()
+                : List.of();
     }
 
     /** A deposed leader must not refuse a write that the cluster has accepted after its promotion. */
@@ -348,7 +364,7 @@ public final class TimestampIssuer {
                 previousTimestamp == 0 ? initialControl : nextControl,
                 elapsedMillis,
                 Pacer.isCatchingUp(timestamp, wallMillis) ? wallMillis : 0,
-                pools.selectSteps(requiredPools));
+                pools.selectSteps(ImmutableList.copyOf(Iterables.concat(requiredPools, listPoolsBeforePause()))));
         nextControl = NO_CONTROL;
         isCheckpointRequested = false;
         isCommitting = true;

@@ -2,7 +2,9 @@ package dev.lockstep.sequencer.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import dev.lockstep.sequencer.PoolStep;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -10,10 +12,31 @@ import dev.lockstep.transport.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class PoolScheduleTest {
+    /** No worker has reported to this leader for the second pool. */
+    @Test
+    void boundsTheInputOfAStoppedPoolsStepsByItsHeap() {
+        List<Environment> machines = new ArrayList<>();
+        new Simulation(0).addNode(new Address("leader", 1), machines::add);
+        PoolSchedule schedule = new PoolSchedule(machines.getFirst().getClock());
+        schedule.addPool("known", OptionalLong.of(64 << 20));
+        schedule.addPool("unknown", OptionalLong.empty());
+        Multiset<String> stepCounts = HashMultiset.create();
+
+        for (long timestamp = 1_000; timestamp <= 200_000; timestamp += 1_000) {
+            List<PoolStep> steps = schedule.selectSteps(List.of());
+            schedule.recordCommit(timestamp, 1 << 20, steps);
+            steps.forEach(step -> stepCounts.add(step.pool()));
+        }
+
+        assertThat(stepCounts.count("known")).isBetween(200 / 5, 200 / 3);
+        assertThat(stepCounts.count("unknown")).isBetween(200 / 17, 200 / 15);
+    }
+
     /** The pool that never finishes a step stands for a dead one. */
     @Test
     void boundsEachPoolsLagAndGivesLivePoolsCommonTimestamps() {

@@ -16,11 +16,22 @@ public final class BlockIndexCache {
     private final PartSource source;
     private final LinkedHashMap<ByteBuffer, PartSource.Read> reads = new LinkedHashMap<>(16, 0.75f, true);
 
+    private long decodedBlockCount;
+
     /** The verified bytes of the block that has the positions from {@code fromPosition} up to {@code toPosition}. */
     public record Block(long fromPosition, long toPosition, byte[] bytes) {}
 
     public BlockIndexCache(PartSource source) {
         this.source = source;
+    }
+
+    /** Returns how many blocks of rows the store's {@link RunReader}s have decoded. */
+    public long getDecodedBlockCount() {
+        return decodedBlockCount;
+    }
+
+    void countDecodedBlock() {
+        decodedBlockCount++;
     }
 
     /** Discards the indexes of all but {@code parts}. */

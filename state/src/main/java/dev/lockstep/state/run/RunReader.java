@@ -239,6 +239,7 @@ public final class RunReader {
 
     /** Selects a block's rows that start with {@code keyPrefix}, and returns their number. Without any it stops early. */
     private int decodeBlock(Run run, ByteReader reader, long[] keyPrefix) {
+        indexes.countDecodedBlock();
         int rowCount = reader.readVarintAsInt();
         if (selectedRows.length < rowCount) {
             selectedRows = new int[2 * rowCount];

@@ -143,9 +143,9 @@ public final class PartAccess implements PartSource, AutoCloseable {
         return new RangeRead(range, length < part.sizeBytes() ? cache.tryReadBuffered(range) : null);
     }
 
-    /** Returns whether a read that something waits for has failed for several seconds, as it does if its part has been deleted. */
+    /** Returns whether a read that blocks a shard or a restore has failed for several seconds, as it does if its part has been deleted. */
     public boolean hasFailingRead() {
-        return objects.hasFailingRead() || hasFailingPoll();
+        return objects.hasFailingRead();
     }
 
     @Override

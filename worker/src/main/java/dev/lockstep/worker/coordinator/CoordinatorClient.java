@@ -58,6 +58,8 @@ public final class CoordinatorClient {
             RpcType.of(352, Lane.LIVE, CheckpointReport.class, Boolean.class);
     static final RpcType<PoolTimestamp, Empty> ABANDON_CHECKPOINT =
             RpcType.of(357, Lane.LIVE, PoolTimestamp.class, Empty.class);
+    static final RpcType<PoolTimestamp, Boolean> IS_CHECKPOINT_RETAINED =
+            RpcType.of(629, Lane.LIVE, PoolTimestamp.class, Boolean.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<PoolTimestamp, Empty> DISCARD_OUTPUT =
             RpcType.of(380, Lane.LIVE, PoolTimestamp.class, Empty.class);
@@ -108,6 +110,11 @@ public final class CoordinatorClient {
     /** Reports that a pool other than the default one has computed {@code timestamp}, and is ready for another, with {@code needsGap} after a gap for reads. */
     public void reportStep(long generation, long timestamp, boolean needsGap) {
         messenger.multicast(sequencers.getSequencers(), REPORT_STEP, new StepReport(generation, timestamp, needsGap));
+    }
+
+    /** Returns whether a lease retains the parts of the checkpoint at {@code timestamp}. */
+    public CompletableFuture<Boolean> isCheckpointRetained(long timestamp) {
+        return callLeader(IS_CHECKPOINT_RETAINED, new PoolTimestamp(pool, timestamp));
     }
 
     /** Returns the topology if it is newer than {@code knownVersion}, and offers {@code published} as the next seal. */

@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.math.LongMath;
 import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
@@ -27,6 +28,7 @@ import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -298,6 +300,10 @@ final class PoolCoordinator {
         } else if (serving == null) {
             sequencer.updatePoolSchedule(schedule -> schedule.removePool(pool));
         } else {
+            OptionalLong heapLimitBytes = health.getReplicas(serving)
+                    .mapToLong(replica -> LongMath.saturatedMultiply(replica.heapLimitBytes(), serving.getGroupCount()))
+                    .min();
+            sequencer.updatePoolSchedule(schedule -> schedule.addPool(pool, heapLimitBytes));
             health.getReplicas(serving)
                     .filter(replica -> replica.phase() == ReplicaStatus.Phase.RUNNING)
                     .mapToLong(ReplicaStatus::completedTimestamp)

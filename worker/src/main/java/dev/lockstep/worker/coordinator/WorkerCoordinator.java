@@ -141,6 +141,9 @@ public final class WorkerCoordinator {
         registerQuery(
                 CoordinatorClient.REPORT_CHECKPOINT,
                 report -> getPool(report.generation()).addCheckpointReport(report));
+        registerQuery(
+                CoordinatorClient.IS_CHECKPOINT_RETAINED,
+                request -> new WorkerLeases(sequencer.getLeases(), request.pool()).hasCheckpoint(request.timestamp()));
         registerQuery(CoordinatorClient.ABANDON_CHECKPOINT, request -> {
             // The disks are full for all pools, so each deletes its expired history.
             pools.forEach(

@@ -20,6 +20,8 @@ public final class HistoryThreads {
     private int taskCount;
 
     public HistoryThreads(Environment environment, int threadCount) {
+        // The temporary directory may be full by the time of the first use.
+        CompressionLibrary.tryLoadLibrary();
         this.environment = environment;
         this.encoder = environment.createComputeExecutor("history-encoder");
         this.executors = IntStream.range(0, threadCount)

@@ -4,6 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
@@ -129,8 +131,11 @@ final class SectionCodec {
         return sizeBytes;
     }
 
-    /** Compresses each block of an uncompressed section by itself, unless it would not shrink. */
+    /** Compresses each block of an uncompressed section by itself, unless it would not shrink or the library is missing. */
     static EncodedSection compressBlocks(EncodedSection section) {
+        if (!CompressionLibrary.tryLoadLibrary()) {
+            return section;
+        }
         Header header = section.decodeHeader();
         long capacity = header.blocks.stream()
                 .mapToLong(block -> Zstd.compressBound(block.length))
@@ -192,6 +197,11 @@ final class SectionCodec {
 
     /** Adds a block's deltas, without checksums, to the timestamps from {@code startIndex} on of its chunk's header. */
     static void decodeBlock(Block block, ByteReader stored, List<CompletedTimestamp> timestamps, int startIndex) {
+        if (block.decompressedLength > 0 && !CompressionLibrary.tryLoadLibrary()) {
+            throw new LockstepException(
+                    ErrorCode.UNAVAILABLE,
+                    "a worker cannot read compressed feed history, because it cannot unpack its library into java.io.tmpdir");
+        }
         ByteReader reader = block.decompressedLength == 0
                 ? stored
                 : new ByteReader(Zstd.decompress(stored.readRaw(block.length), block.decompressedLength));

@@ -18,6 +18,7 @@ import java.util.Map;
  * @param hasOtherSemantics whether {@code semantics}, the worker's version, differs from the log's
  * @param views the suspended views, and those that have recently taken the most time
  * @param checksums by timestamp: at the last checkpoint, and in a pending layout also at the seal
+ * @param heapLimitBytes its {@code max_operator_heap}
  */
 public record ReplicaStatus(
         long generation,
@@ -34,7 +35,8 @@ public record ReplicaStatus(
         boolean hasOtherSemantics,
         List<ViewStatus> views,
         Map<Long, OutputChecksum> checksums,
-        VoteChecksum votes) {
+        VoteChecksum votes,
+        long heapLimitBytes) {
 
     public OutputChecksum getChecksum(long timestamp) {
         return checksums.getOrDefault(timestamp, OutputChecksum.UNKNOWN);

@@ -99,7 +99,8 @@ class CheckpointSchedulerTest {
                 false,
                 List.of(),
                 Map.of(),
-                VoteChecksum.NONE);
+                VoteChecksum.NONE,
+                Long.MAX_VALUE);
         return new Heartbeats.Entry(
                 new WorkerStatus(
                         worker,
