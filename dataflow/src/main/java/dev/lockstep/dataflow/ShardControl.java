@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.dataflow.table.FormerTableNames;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -60,6 +61,7 @@ public final class ShardControl {
     private final Map<Integer, ViewUsage> usageAtFailure = new TreeMap<>();
 
     private final LockHistory lockHistory;
+private final FormerTableNames formerNames;
 
     /** By table id, the timestamp of the last delta since {@link #startTimestamp}. */
     private final Map<Integer, Long> changeTimestamps = new TreeMap<>();
@@ -91,6 +93,7 @@ public final class ShardControl {
         this.startTimestamp = shard.store().getTimestamp();
         this.lockHistory = state.lockHistory().copy();
         this.voteSum = state.voteSum();
+this.formerNames = state.formerNames().copy();
     }
 
     /** Leaves all decisions to a cluster. The caller must then pass each stage's payloads to {@link #completeStage}. */
@@ -202,15 +205,19 @@ public final class ShardControl {
         return lockHistory;
     }
 
-    ControlState getState() {
+    /** Returns null in a log that precedes revision 5. */
+@Nullable FormerTableNames findFormerNames() {
+return supervisor == null || semantics.hasRevision(5) ? formerNames : null;
+}
+
+ControlState getState() {
         return new ControlState(
                 semantics,
                 plans.getBackfillTimestamp(),
                 failures.getLoggedId(),
                 plans.getFailedViews(),
                 failures.getUnloggedFailures(),
-                lockHistory,
-                voteSum);
+                lockHistory, voteSum, formerNames);
     }
 
     private boolean hasControlRecords() {

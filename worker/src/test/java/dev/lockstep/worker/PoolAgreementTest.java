@@ -74,7 +74,20 @@ final class PoolAgreementTest {
         }
     }
 
-    /** A change that reads expiring rows must directly follow the paused timestamp, and every pool must have computed that. */
+    @Test
+void reportsAMovedWorkerOnlyInItsNewPool() {
+try (TestCluster cluster = startCluster(0)) {
+SimulatedNode moved = cluster.getWorkers().getLast();
+
+cluster.restartWorker(moved, TestCluster.WORKER.withDataflow(OPTIONS));
+
+cluster.waitForState(moved, WorkerClusterStatus.State.SPARE);
+cluster.runForSeconds(5);
+assertThat(getPoolStatus(cluster).findWorker(moved.getAddress())).isNull();
+}
+}
+
+/** A change that reads expiring rows must directly follow the paused timestamp, and every pool must have computed that. */
     @Test
     void pausesInputAfterATimestampThatAStoppedPoolComputes() {
         try (TestCluster cluster = startCluster(0)) {

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.control;
 
+import dev.lockstep.dataflow.table.FormerTableNames;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -16,7 +17,7 @@ import java.util.Map;
  * @param failedViews the views of the logged failures, by id
  * @param unloggedFailures the other failures that the shard knew of
  * @param lockHistory the locks of the conditional transactions, since format version 3
- * @param voteSum see {@link VoteChecksum}; since format version 5
+ * @param voteSum see {@link VoteChecksum}; since format version 5, like {@code formerNames}
  */
 public record ControlState(
         SemanticsVersion semantics,
@@ -25,13 +26,13 @@ public record ControlState(
         Map<Integer, FailureCause> failedViews,
         List<ViewFailure> unloggedFailures,
         LockHistory lockHistory,
-        long voteSum) {
+        long voteSum, FormerTableNames formerNames) {
     public static final ControlState INITIAL =
-            new ControlState(SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of(), new LockHistory(), 0);
+            new ControlState(SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of(), new LockHistory(), 0, new FormerTableNames());
 
     /** Returns what a new pool inherits, whose backfill starts at {@code timestamp}. */
     public ControlState toSeed(long timestamp) {
-        return new ControlState(semantics, timestamp, 0, Map.of(), List.of(), lockHistory, voteSum);
+        return new ControlState(semantics, timestamp, 0, Map.of(), List.of(), lockHistory, voteSum, formerNames);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -44,7 +45,7 @@ public record ControlState(
                         (view, views) -> view.getValue().writeTo(views.writeVarint(view.getKey())))
                 .writeList(unloggedFailures, ViewFailure::writeTo);
         lockHistory.writeTo(writer);
-        writer.writeLong(voteSum);
+        formerNames.writeTo(writer.writeLong(voteSum));
     }
 
     public static ControlState readFrom(ByteReader reader, int formatVersion) {
@@ -56,6 +57,6 @@ public record ControlState(
                         reader.readList(_ -> Map.entry(reader.readVarintAsInt(), FailureCause.readFrom(reader)))),
                 reader.readList(ViewFailure::readFrom),
                 formatVersion < 3 ? new LockHistory() : LockHistory.readFrom(reader),
-                formatVersion < 5 ? 0 : reader.readLong());
+                formatVersion < 5 ? 0 : reader.readLong(), formatVersion < 5 ? new FormerTableNames() : FormerTableNames.readFrom(reader));
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import java.util.Optional;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
@@ -43,7 +44,8 @@ public final class MissedUpdates {
     private static final long CHECK_INTERVAL_MILLIS = 30_000;
     private static final int MAX_TEXT_LENGTH = 1000;
     private static final int AGE_CLASSES_PER_DOUBLING = 32;
-    private static final int TABLE_NAME_COLUMN = 1;
+    private static final int TIMESTAMP_COLUMN = 0;
+private static final int TABLE_NAME_COLUMN = 1;
 
     private final StateStore store;
     private final ValuePool pool;
@@ -59,7 +61,10 @@ public final class MissedUpdates {
     /** The latest catalog, or null while the log of release 0.1.0 is replayed, which neither deletes nor shortens rows. */
     private @Nullable Catalog catalog;
 
-    private boolean needsPurge;
+    /** Null before semantics revision 5, which identified a row's table by the current names. */
+private @Nullable FormerTableNames formerNames;
+
+private boolean needsPurge;
     private long lastTimestamp;
 
     MissedUpdates(StateStore store) {
@@ -88,10 +93,16 @@ public final class MissedUpdates {
      * Starts a timestamp that release 0.1.0 did not write.
      *
      * @param isFirst whether it is the first such timestamp, so that rows of tables that were dropped earlier may remain
+     * @param names see {@link #formerNames}
      */
-    public void beginStep(Catalog previous, Catalog latest, boolean isFirst) {
-        catalog = latest;
-        if (latest.getVersion() != previous.getVersion()) {
+    public void beginStep(Catalog previous, Catalog latest, boolean isFirst, @Nullable FormerTableNames names) {
+catalog = latest;
+formerNames = isFirst ? null : names;
+if (formerNames != null) {
+needsPurge = latest.getVersion() != previous.getVersion() && formerNames.recordChange(previous, latest, store.getTimestamp());
+return;
+}
+if (latest.getVersion() != previous.getVersion()) {
             for (CatalogRelation relation : latest.listDroppedRelations(previous)) {
                 if (relation instanceof CatalogTable) {
                     droppedNames.add(relation.name());
@@ -124,6 +135,7 @@ public final class MissedUpdates {
         ApplyContext context = deletedRows.recordDeletions(outerContext);
         if (needsPurge) {
             storedRows.deleteRows(_ -> true, this::isOfDroppedTable, context);
+Optional.ofNullable(formerNames).ifPresent(FormerTableNames::removeDroppedTables);
         }
         long rowCount = 0;
         for (Map.Entry<Long, Long> ageClass : rowCountsByAge.entrySet()) {
@@ -200,7 +212,8 @@ public final class MissedUpdates {
 
     private boolean isOfDroppedTable(long[] row) {
         String name = TextWords.toString(row[TABLE_NAME_COLUMN], pool);
-        return droppedNames.contains(name)
+        if (formerNames != null) { return formerNames.isDropped(name, row[TIMESTAMP_COLUMN]); }
+return droppedNames.contains(name)
                 || !(Objects.requireNonNull(catalog).findRelation(name) instanceof CatalogTable);
     }
 }

@@ -139,8 +139,7 @@ final class PoolCoordinator {
 
     WorkerClusterStatus getStatus() {
         return new StatusBuilder(topology, health)
-                .buildStatus(rescaler.getMissingLogBytes(), !Pools.isDefault(pool) && !sequencer.hasViews(pool));
-    }
+                .buildStatus(rescaler.getMissingLogBytes(), !Pools.isDefault(pool) && !sequencer.hasViews(pool), cluster::hasResponsiveWorker); }
 
     Checkpoint findReplayBase(long timestamp) {
         return CheckpointRetention.findBase(replayBases, timestamp);

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.coordinator;
 
+import java.util.function.Predicate;
 import dev.lockstep.transport.Address;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import dev.lockstep.worker.status.MemoryStatus;
@@ -31,8 +32,9 @@ final class StatusBuilder {
         this.health = health;
     }
 
-    WorkerClusterStatus buildStatus(long rescalingMissingLogBytes, boolean isRemovable) {
-        Set<Address> addresses = new TreeSet<>(serving.getWorkers());
+    /** @param isResponsive whether a worker reports to any pool; one that has moved stays in this pool's layout until it has a successor */
+WorkerClusterStatus buildStatus(long rescalingMissingLogBytes, boolean isRemovable, Predicate<Address> isResponsive) { Set<Address> addresses = new TreeSet<>(serving.getWorkers());
+addresses.removeIf(isResponsive);
         health.getResponsiveWorkers().forEach(worker -> addresses.add(worker.address()));
         Layout pending = topology.pending();
         return new WorkerClusterStatus(

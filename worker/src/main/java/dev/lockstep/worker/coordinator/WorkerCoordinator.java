@@ -98,7 +98,11 @@ public final class WorkerCoordinator {
         }
     }
 
-    boolean isSeedAwaited() {
+    boolean hasResponsiveWorker(Address worker) {
+return pools.values().stream().anyMatch(pool -> pool.hasResponsiveWorker(worker));
+}
+
+boolean isSeedAwaited() {
         return pools.values().stream().anyMatch(PoolCoordinator::isAwaitingSeed);
     }
 
