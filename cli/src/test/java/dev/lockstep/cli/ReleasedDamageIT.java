@@ -1,19 +1,20 @@
 package dev.lockstep.cli;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import static dev.lockstep.cli.Database.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.lockstep.core.ErrorCode;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.List;
 import java.nio.file.Path;
-import dev.lockstep.transport.rpc.Tag;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.lockstep.cli.Database.waitUntil;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Opens a cluster of build 275f6512 with a wrong pool and halted workers, which {@code write-damaged-workers.sh} wrote, with the same heap. */
 @Tag("fixed-ports")
@@ -31,7 +32,9 @@ final class ReleasedDamageIT {
         ReleasedArchives.extractArchive("damaged-workers.tar.xz", directory);
         LockstepCommand command = ReleasedArchives.createCommand(directory.resolve("cluster"));
         cluster = new RunningCluster(
-                directory.resolve("cluster"), new LockstepCommand(command.launcher(), "-Xmx256m", command.environment()), "");
+                directory.resolve("cluster"),
+                new LockstepCommand(command.launcher(), "-Xmx256m", command.environment()),
+                "");
         lockstep = cluster.getDatabase();
     }
 
@@ -50,7 +53,8 @@ final class ReleasedDamageIT {
         lockstep.waitForRows("TABLE pooled_total", expectedTotal);
 
         waitUntil(() -> assertThatThrownBy(() -> lockstep.execute(
-                        "BEGIN; DECLARE feed CURSOR FOR SUBSCRIBE pooled_total AFTER '%s'; FETCH 1 FROM feed".formatted(cursor)))
+                        "BEGIN; DECLARE feed CURSOR FOR SUBSCRIBE pooled_total AFTER '%s'; FETCH 1 FROM feed"
+                                .formatted(cursor)))
                 .hasFieldOrPropertyWithValue("SQLState", ErrorCode.CURSOR_EXPIRED.getSqlState()));
     }
 

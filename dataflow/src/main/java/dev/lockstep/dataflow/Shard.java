@@ -166,7 +166,8 @@ public final class Shard implements AutoCloseable {
             tables.beginCreatedTables(previousCatalog, input.catalog());
         }
         if (!control.isReplayingRelease()) {
-            tables.getMissedUpdates().beginStep(previousCatalog, getLatestCatalog(), wasReplayingRelease, control.findFormerNames());
+            tables.getMissedUpdates()
+                    .beginStep(previousCatalog, getLatestCatalog(), wasReplayingRelease, control.findFormerNames());
         }
         inputPartCount = input.partCount();
 

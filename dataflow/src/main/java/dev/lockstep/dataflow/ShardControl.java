@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow;
 
-import dev.lockstep.dataflow.table.FormerTableNames;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -22,12 +21,14 @@ import dev.lockstep.dataflow.graph.BackfillScheduler;
 import dev.lockstep.dataflow.graph.FailureProposer;
 import dev.lockstep.dataflow.graph.FailureTracker;
 import dev.lockstep.dataflow.graph.PlanManager;
+import dev.lockstep.dataflow.graph.Replacement;
 import dev.lockstep.dataflow.graph.WorkLimiter;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.runtime.OperatorStoppedException;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.table.FormerTableNames;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.dataflow.write.LockHistory;
 import dev.lockstep.dataflow.write.VoteChecksum;
@@ -61,7 +62,7 @@ public final class ShardControl {
     private final Map<Integer, ViewUsage> usageAtFailure = new TreeMap<>();
 
     private final LockHistory lockHistory;
-private final FormerTableNames formerNames;
+    private final FormerTableNames formerNames;
 
     /** By table id, the timestamp of the last delta since {@link #startTimestamp}. */
     private final Map<Integer, Long> changeTimestamps = new TreeMap<>();
@@ -93,7 +94,7 @@ private final FormerTableNames formerNames;
         this.startTimestamp = shard.store().getTimestamp();
         this.lockHistory = state.lockHistory().copy();
         this.voteSum = state.voteSum();
-this.formerNames = state.formerNames().copy();
+        this.formerNames = state.formerNames().copy();
     }
 
     /** Leaves all decisions to a cluster. The caller must then pass each stage's payloads to {@link #completeStage}. */
@@ -206,18 +207,21 @@ this.formerNames = state.formerNames().copy();
     }
 
     /** Returns null in a log that precedes revision 5. */
-@Nullable FormerTableNames findFormerNames() {
-return supervisor == null || semantics.hasRevision(5) ? formerNames : null;
-}
+    @Nullable
+    FormerTableNames findFormerNames() {
+        return supervisor == null || semantics.hasRevision(5) ? formerNames : null;
+    }
 
-ControlState getState() {
+    ControlState getState() {
         return new ControlState(
                 semantics,
                 plans.getBackfillTimestamp(),
                 failures.getLoggedId(),
                 plans.getFailedViews(),
                 failures.getUnloggedFailures(),
-                lockHistory, voteSum, formerNames);
+                lockHistory,
+                voteSum,
+                formerNames);
     }
 
     private boolean hasControlRecords() {
@@ -308,6 +312,12 @@ ControlState getState() {
             usageAtFailure.putAll(Maps.filterKeys(collectViewUsage(), failedViewIds::contains));
         }
         backfills.finishStep();
+        Replacement replacement = plans.findReplacement();
+        // After a published timestamp the log may have the adoption, which would repeat a failed backfill in one step.
+        if (replacement != null
+                && (supervisor == null || !supervisor.isPublished(shard.store().getTimestamp()))) {
+            replacement.reserveHeap(proposer);
+        }
         failures.finishStep();
     }
 

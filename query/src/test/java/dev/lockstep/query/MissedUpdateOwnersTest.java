@@ -1,17 +1,18 @@
 package dev.lockstep.query;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import java.util.HashMap;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.lockstep.query.Scripts.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Renames, swaps, rewrites, drops and recreates tables that have missed updates, and compares the remaining rows with a model. */
 final class MissedUpdateOwnersTest {
@@ -39,7 +40,9 @@ final class MissedUpdateOwnersTest {
             StringBuilder script = new StringBuilder();
             switch (random.nextInt(5)) {
                 case 0 -> {
-                    script.append("ALTER TABLE %1$s RENAME TO x; ALTER TABLE %2$s RENAME TO %1$s; ALTER TABLE x RENAME TO %2$s;".formatted(name, other));
+                    script.append(
+                            "ALTER TABLE %1$s RENAME TO x; ALTER TABLE %2$s RENAME TO %1$s; ALTER TABLE x RENAME TO %2$s;"
+                                    .formatted(name, other));
                     keysByTable.put(name, keysByTable.put(other, keysByTable.get(name)));
                 }
                 case 1 -> script.append("ALTER TABLE %s ALTER balance TYPE numeric(30, %d);".formatted(name, step % 9));

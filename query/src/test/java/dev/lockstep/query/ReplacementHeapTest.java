@@ -23,12 +23,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The delta of each replaced view fits {@code max_operator_heap}, and those of all nine do not. */
+/** The delta of each replaced view fits {@code max_operator_heap}, and those of all nine do not. Their size is in texts, of which operators hold only handles. */
 final class ReplacementHeapTest {
-    private static final long LIMIT_BYTES = 16 << 20;
-    private static final int ROW_COUNT = 40_000;
+    private static final long LIMIT_BYTES = 32 << 20;
+    private static final int ROW_COUNT = 2_000;
     private static final String REPLACEMENT =
-            "CREATE OR REPLACE MATERIALIZED VIEW balances AS SELECT id, balance + 1 AS balance FROM accounts";
+            "CREATE OR REPLACE MATERIALIZED VIEW balances AS SELECT id, balance + 1 AS balance, concat(balance + 1, note) AS note FROM accounts";
 
     private MemoryBudget budget;
 
@@ -43,13 +43,13 @@ final class ReplacementHeapTest {
         backend = new EmbeddedBackend(new LocalEngine(ShardConfiguration.of(0, 2, budget), false), 1_800_000_000_000L);
         session = backend.openSession();
         runScript(session, """
-                CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint);
-                INSERT INTO accounts SELECT n, 0 FROM generate_series(1, %d) n""".formatted(ROW_COUNT));
-        runScript(session, "CREATE MATERIALIZED VIEW balances AS SELECT id, balance FROM accounts");
+                CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint, note text);
+                INSERT INTO accounts SELECT n, 0, n || repeat('x', 1000) FROM generate_series(1, %d) n""".formatted(ROW_COUNT));
+        runScript(session, "CREATE MATERIALIZED VIEW balances AS SELECT id, balance, note FROM accounts");
         for (int factor = 2; factor < 10; factor++) {
             runScript(
                     session,
-                    "CREATE MATERIALIZED VIEW scenario_%1$d AS SELECT id, balance * %1$d AS balance FROM balances"
+                    "CREATE MATERIALIZED VIEW scenario_%1$d AS SELECT id, balance * %1$d AS balance, note FROM balances"
                             .formatted(factor));
         }
     }
@@ -89,7 +89,7 @@ final class ReplacementHeapTest {
 
         checkSum("balances", 1);
         IntStream.range(2, 10).forEach(factor -> checkSum("scenario_" + factor, factor));
-        assertThat(changedViewIds).hasSizeBetween(1, 8);
+        assertThat(changedViewIds).hasSizeLessThan(plan.replacedViewIds().size());
         for (int viewId : plan.replacedViewIds()) {
             assertThat(backend.getCachedCatalog().getCreationVersion(viewId) > base.getVersion())
                     .as("viewId=%d is rebuilt unless it has got its delta", viewId)

@@ -75,19 +75,19 @@ final class PoolAgreementTest {
     }
 
     @Test
-void reportsAMovedWorkerOnlyInItsNewPool() {
-try (TestCluster cluster = startCluster(0)) {
-SimulatedNode moved = cluster.getWorkers().getLast();
+    void reportsAMovedWorkerOnlyInItsNewPool() {
+        try (TestCluster cluster = startCluster(0)) {
+            SimulatedNode moved = cluster.getWorkers().getLast();
 
-cluster.restartWorker(moved, TestCluster.WORKER.withDataflow(OPTIONS));
+            cluster.restartWorker(moved, TestCluster.WORKER.withDataflow(OPTIONS));
 
-cluster.waitForState(moved, WorkerClusterStatus.State.SPARE);
-cluster.runForSeconds(5);
-assertThat(getPoolStatus(cluster).findWorker(moved.getAddress())).isNull();
-}
-}
+            cluster.waitForState(moved, WorkerClusterStatus.State.SPARE);
+            cluster.runForSeconds(5);
+            assertThat(getPoolStatus(cluster).findWorker(moved.getAddress())).isNull();
+        }
+    }
 
-/** A change that reads expiring rows must directly follow the paused timestamp, and every pool must have computed that. */
+    /** A change that reads expiring rows must directly follow the paused timestamp, and every pool must have computed that. */
     @Test
     void pausesInputAfterATimestampThatAStoppedPoolComputes() {
         try (TestCluster cluster = startCluster(0)) {

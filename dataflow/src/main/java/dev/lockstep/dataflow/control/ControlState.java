@@ -1,9 +1,9 @@
 package dev.lockstep.dataflow.control;
 
-import dev.lockstep.dataflow.table.FormerTableNames;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.dataflow.table.FormerTableNames;
 import dev.lockstep.dataflow.write.LockHistory;
 import dev.lockstep.dataflow.write.VoteChecksum;
 import java.util.List;
@@ -26,9 +26,10 @@ public record ControlState(
         Map<Integer, FailureCause> failedViews,
         List<ViewFailure> unloggedFailures,
         LockHistory lockHistory,
-        long voteSum, FormerTableNames formerNames) {
-    public static final ControlState INITIAL =
-            new ControlState(SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of(), new LockHistory(), 0, new FormerTableNames());
+        long voteSum,
+        FormerTableNames formerNames) {
+    public static final ControlState INITIAL = new ControlState(
+            SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of(), new LockHistory(), 0, new FormerTableNames());
 
     /** Returns what a new pool inherits, whose backfill starts at {@code timestamp}. */
     public ControlState toSeed(long timestamp) {
@@ -57,6 +58,7 @@ public record ControlState(
                         reader.readList(_ -> Map.entry(reader.readVarintAsInt(), FailureCause.readFrom(reader)))),
                 reader.readList(ViewFailure::readFrom),
                 formatVersion < 3 ? new LockHistory() : LockHistory.readFrom(reader),
-                formatVersion < 5 ? 0 : reader.readLong(), formatVersion < 5 ? new FormerTableNames() : FormerTableNames.readFrom(reader));
+                formatVersion < 5 ? 0 : reader.readLong(),
+                formatVersion < 5 ? new FormerTableNames() : FormerTableNames.readFrom(reader));
     }
 }

@@ -97,27 +97,26 @@ public final class Replacement {
         for (ViewDifference difference : differences.values()) {
             rowBudget = rowBudget > 0 && !difference.hasFailed() ? difference.scanRows(rowBudget) : rowBudget;
         }
-        reserveHeap();
     }
 
     /**
      * Fails the plan if its deltas exceed the heap, while the old sinks still serve. One sink owns all reservations, so that they are
-     * compared as a whole with the operators of running views.
+     * compared as a whole with the operators of running views. If the next timestamp adopts the plan, that sink's views are rebuilt.
      */
-    private void reserveHeap() {
+    public void reserveHeap(FailureProposer proposer) {
         List<ViewDifference> scanned = listPublishedDifferences().stream()
                 .filter(ViewDifference::isScanned)
                 .toList();
         if (!scanned.stream()
                 .allMatch(difference ->
                         difference.tryReserveHeap(scanned.getFirst().getNewSink()))) {
-            shard.failures()
-                    .reportFailure(
-                            scanned.getFirst().getNewSink(),
-                            "the deltas of viewCount=%d changed views together exceed max_operator_heap=%d of a worker"
-                                    .formatted(
-                                            differences.size(),
-                                            shard.scratch().getHeap().getLimitBytes()));
+            proposer.requireFailure(
+                    List.of(scanned.getFirst().getNewSink()),
+                    "the deltas of viewCount=%d changed views together exceed max_operator_heap=%d of a worker"
+                            .formatted(
+                                    differences.size(),
+                                    shard.scratch().getHeap().getLimitBytes()),
+                    true);
         }
     }
 

@@ -1,15 +1,14 @@
 package dev.lockstep.dataflow.table;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.TreeBasedTable;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.HashSet;
-import com.google.common.collect.Iterables;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import com.google.common.collect.TreeBasedTable;
 import java.util.TreeMap;
 
 /**
@@ -24,9 +23,10 @@ public final class FormerTableNames {
     private final Set<Integer> droppedIds = new HashSet<>();
 
     public void writeTo(ByteWriter writer) {
-        writer.writeList(
-                List.copyOf(tableIds.cellSet()),
-                (cell, _) -> writer.writeString(cell.getRowKey()).writeVarint(cell.getColumnKey()).writeVarint(cell.getValue()));
+        writer.writeVarint(tableIds.size());
+        tableIds.rowMap()
+                .forEach((name, idsByTimestamp) -> idsByTimestamp.forEach((timestamp, tableId) ->
+                        writer.writeString(name).writeVarint(timestamp).writeVarint(tableId)));
     }
 
     public static FormerTableNames readFrom(ByteReader reader) {
@@ -59,7 +59,8 @@ public final class FormerTableNames {
 
     /** Returns whether the current timestamp drops the table that had {@code name} at {@code timestamp}. */
     boolean isDropped(String name, long timestamp) {
-        return droppedIds.contains(Iterables.getFirst(tableIds.row(name).tailMap(timestamp + 1).values(), null));
+        return droppedIds.contains(
+                Iterables.getFirst(tableIds.row(name).tailMap(timestamp + 1).values(), null));
     }
 
     /** Must follow the deletion of the dropped tables' rows. */

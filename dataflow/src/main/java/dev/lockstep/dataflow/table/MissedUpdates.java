@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.table;
 
-import java.util.Optional;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -45,7 +45,7 @@ public final class MissedUpdates {
     private static final int MAX_TEXT_LENGTH = 1000;
     private static final int AGE_CLASSES_PER_DOUBLING = 32;
     private static final int TIMESTAMP_COLUMN = 0;
-private static final int TABLE_NAME_COLUMN = 1;
+    private static final int TABLE_NAME_COLUMN = 1;
 
     private final StateStore store;
     private final ValuePool pool;
@@ -62,9 +62,9 @@ private static final int TABLE_NAME_COLUMN = 1;
     private @Nullable Catalog catalog;
 
     /** Null before semantics revision 5, which identified a row's table by the current names. */
-private @Nullable FormerTableNames formerNames;
+    private @Nullable FormerTableNames formerNames;
 
-private boolean needsPurge;
+    private boolean needsPurge;
     private long lastTimestamp;
 
     MissedUpdates(StateStore store) {
@@ -96,13 +96,14 @@ private boolean needsPurge;
      * @param names see {@link #formerNames}
      */
     public void beginStep(Catalog previous, Catalog latest, boolean isFirst, @Nullable FormerTableNames names) {
-catalog = latest;
-formerNames = isFirst ? null : names;
-if (formerNames != null) {
-needsPurge = latest.getVersion() != previous.getVersion() && formerNames.recordChange(previous, latest, store.getTimestamp());
-return;
-}
-if (latest.getVersion() != previous.getVersion()) {
+        catalog = latest;
+        formerNames = isFirst ? null : names;
+        if (formerNames != null) {
+            needsPurge = latest.getVersion() != previous.getVersion()
+                    && formerNames.recordChange(previous, latest, store.getTimestamp());
+            return;
+        }
+        if (latest.getVersion() != previous.getVersion()) {
             for (CatalogRelation relation : latest.listDroppedRelations(previous)) {
                 if (relation instanceof CatalogTable) {
                     droppedNames.add(relation.name());
@@ -135,7 +136,7 @@ if (latest.getVersion() != previous.getVersion()) {
         ApplyContext context = deletedRows.recordDeletions(outerContext);
         if (needsPurge) {
             storedRows.deleteRows(_ -> true, this::isOfDroppedTable, context);
-Optional.ofNullable(formerNames).ifPresent(FormerTableNames::removeDroppedTables);
+            Optional.ofNullable(formerNames).ifPresent(FormerTableNames::removeDroppedTables);
         }
         long rowCount = 0;
         for (Map.Entry<Long, Long> ageClass : rowCountsByAge.entrySet()) {
@@ -212,8 +213,10 @@ Optional.ofNullable(formerNames).ifPresent(FormerTableNames::removeDroppedTables
 
     private boolean isOfDroppedTable(long[] row) {
         String name = TextWords.toString(row[TABLE_NAME_COLUMN], pool);
-        if (formerNames != null) { return formerNames.isDropped(name, row[TIMESTAMP_COLUMN]); }
-return droppedNames.contains(name)
+        if (formerNames != null) {
+            return formerNames.isDropped(name, row[TIMESTAMP_COLUMN]);
+        }
+        return droppedNames.contains(name)
                 || !(Objects.requireNonNull(catalog).findRelation(name) instanceof CatalogTable);
     }
 }

@@ -139,7 +139,11 @@ final class PoolCoordinator {
 
     WorkerClusterStatus getStatus() {
         return new StatusBuilder(topology, health)
-                .buildStatus(rescaler.getMissingLogBytes(), !Pools.isDefault(pool) && !sequencer.hasViews(pool), cluster::hasResponsiveWorker); }
+                .buildStatus(
+                        rescaler.getMissingLogBytes(),
+                        !Pools.isDefault(pool) && !sequencer.hasViews(pool),
+                        cluster::hasResponsiveWorker);
+    }
 
     Checkpoint findReplayBase(long timestamp) {
         return CheckpointRetention.findBase(replayBases, timestamp);

@@ -1,6 +1,5 @@
 package dev.lockstep.worker.coordinator;
 
-import java.util.function.Predicate;
 import dev.lockstep.transport.Address;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import dev.lockstep.worker.status.MemoryStatus;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the workers for operators. */
@@ -33,8 +33,10 @@ final class StatusBuilder {
     }
 
     /** @param isResponsive whether a worker reports to any pool; one that has moved stays in this pool's layout until it has a successor */
-WorkerClusterStatus buildStatus(long rescalingMissingLogBytes, boolean isRemovable, Predicate<Address> isResponsive) { Set<Address> addresses = new TreeSet<>(serving.getWorkers());
-addresses.removeIf(isResponsive);
+    WorkerClusterStatus buildStatus(
+            long rescalingMissingLogBytes, boolean isRemovable, Predicate<Address> isResponsive) {
+        Set<Address> addresses = new TreeSet<>(serving.getWorkers());
+        addresses.removeIf(isResponsive);
         health.getResponsiveWorkers().forEach(worker -> addresses.add(worker.address()));
         Layout pending = topology.pending();
         return new WorkerClusterStatus(

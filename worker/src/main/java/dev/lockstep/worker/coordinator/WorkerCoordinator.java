@@ -99,10 +99,10 @@ public final class WorkerCoordinator {
     }
 
     boolean hasResponsiveWorker(Address worker) {
-return pools.values().stream().anyMatch(pool -> pool.hasResponsiveWorker(worker));
-}
+        return pools.values().stream().anyMatch(pool -> pool.hasResponsiveWorker(worker));
+    }
 
-boolean isSeedAwaited() {
+    boolean isSeedAwaited() {
         return pools.values().stream().anyMatch(PoolCoordinator::isAwaitingSeed);
     }
 
