@@ -100,6 +100,8 @@ export interface FeedSettings {
 
 /** `page` is absent if the view's rows have not changed. */
 export interface ViewUpdate {
+  /** The error is temporary, and the card keeps its last rows. */
+  isWaiting?: boolean;
   name: string;
   page?: Page;
   error?: string;

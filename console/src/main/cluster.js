@@ -60,16 +60,29 @@ export function clearStatus() {
 }
 
 /** @param {ClusterStatus} status */
-function listWarnings({ nodes, connectors, views, publication_p99_ms: latencyMillis }) {
+function listWarnings({ nodes, pools, connectors, views, publication_p99_ms: latencyMillis }) {
   const suspendedCount = views.filter((view) => view.state === "suspended").length;
   const downCount = nodes.filter((node) => node.state !== "up" && node.state !== "unknown").length;
   const laggingCount = connectors.filter((connector) => getConnectorLevel(connector) !== "healthy").length;
   return [
     ...(downCount > 0 ? [`${downCount} of ${nodes.length} nodes not up`] : []),
+    ...listOtherPools(pools)
+      .filter((pool) => getPoolLevel(pool) !== "healthy")
+      .map((pool) => `pool ${pool.name} ${pool.is_serving ? "behind" : "not serving"}`),
     ...(laggingCount > 0 ? [`${laggingCount} of ${connectors.length} connectors not current`] : []),
     ...(suspendedCount > 0 ? [`${suspendedCount} of ${views.length} views suspended`] : []),
     ...(latencyMillis > LATENCY_WARNING_MILLIS ? [`p99 ${latencyMillis} ms`] : []),
   ];
+}
+
+/** @param {PoolStatus[]} pools */
+function listOtherPools(pools) {
+  return pools.filter((pool) => pool.name !== DEFAULT_POOL);
+}
+
+/** @param {PoolStatus} pool */
+function getPoolLevel({ is_serving: isServing, lag_ms: lagMillis }) {
+  return !isServing ? "failed" : (lagMillis ?? Infinity) > MAX_AGE_MILLIS ? "warning" : "healthy";
 }
 
 /**
@@ -77,7 +90,7 @@ function listWarnings({ nodes, connectors, views, publication_p99_ms: latencyMil
  * @param {ClusterStatus} status
  * @param {Map<string, number>} cpuRatesByName
  */
-function renderLatencyCauses({ nodes, views }, cpuRatesByName) {
+function renderLatencyCauses({ nodes, views, publication_p99_ms: latencyMillis }, cpuRatesByName) {
   const rates = views
     .filter((view) => (view.pool ?? DEFAULT_POOL) === DEFAULT_POOL)
     .map((view) => ({ name: view.name, rate: cpuRatesByName.get(view.name) ?? 0 }));
@@ -87,9 +100,10 @@ function renderLatencyCauses({ nodes, views }, cpuRatesByName) {
   const causes = [];
   if (busiestView && totalRate > 0)
     causes.push(
-      `Busiest view: ${busiestView.name}, ${Math.round((100 * busiestView.rate) / totalRate)}% of the views' CPU time.`,
+      `Busiest view: ${busiestView.name}, ${busiestView.rate} of the default pool's ${totalRate} ms/s of CPU time.`,
     );
-  if (slowestWorker) causes.push(`Steps wait for ${slowestWorker.id}.`);
+  if (slowestWorker && (totalRate > 0 || latencyMillis > LATENCY_WARNING_MILLIS))
+    causes.push(`Steps wait for ${slowestWorker.id}.`);
   setText("latency-causes", causes.join(" "));
 }
 
@@ -114,14 +128,13 @@ function renderConnectors(connectors) {
 
 /** @param {PoolStatus[]} pools */
 function renderPools(pools) {
-  const tiles = pools
-    .filter((pool) => pool.name !== DEFAULT_POOL)
-    .map(({ name, is_serving: isServing, lag_ms: lagMillis }) => {
-      const level = !isServing ? "failed" : (lagMillis ?? Infinity) > MAX_AGE_MILLIS ? "warning" : "healthy";
-      const details = [isServing ? "serving" : "not serving"];
-      if (lagMillis !== null) details.push(`lag ${(lagMillis / 1000).toFixed(1)} s`);
-      return createElement("div", `node ${level}`, createElement("strong", "", name), details.join(", "));
-    });
+  const tiles = listOtherPools(pools).map((pool) => {
+    const { name, is_serving: isServing, lag_ms: lagMillis } = pool;
+    const level = getPoolLevel(pool);
+    const details = [isServing ? "serving" : "not serving"];
+    if (lagMillis !== null) details.push(`lag ${(lagMillis / 1000).toFixed(1)} s`);
+    return createElement("div", `node ${level}`, createElement("strong", "", name), details.join(", "));
+  });
   getElement("pools", HTMLElement).replaceChildren(...tiles);
   getElement("pool-panel", HTMLElement).hidden = tiles.length === 0;
 }

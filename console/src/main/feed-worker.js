@@ -5,7 +5,7 @@
 
 /** @import { FeedEvent, FeedSettings, FeedUpdate, Row, Schema, ViewRequest } from "../types.js" */
 import { GatewayError } from "./api.js";
-import { MAX_ROW_COUNT, readEvents } from "./feed.js";
+import { MAX_ROW_COUNT, readEvents, UNAVAILABLE } from "./feed.js";
 import { selectPage } from "./rows.js";
 
 const MIN_INTERVAL_MILLIS = 250;
@@ -125,7 +125,8 @@ async function probeView(view) {
     if (!(error instanceof GatewayError)) return;
     failedNames.add(view.name);
     const isDropped = error.code === "undefined_table" && shownNames.has(view.name);
-    postUpdate({ views: [{ name: view.name, error: (isDropped ? "Dropped: " : "") + error.message }] });
+    const message = (isDropped ? "Dropped or renamed: " : "") + error.message;
+    postUpdate({ views: [{ name: view.name, error: message, isWaiting: error.code === UNAVAILABLE }] });
   } finally {
     await events.return();
   }

@@ -6,6 +6,9 @@ import { GatewayError, parseExactJson, sendRequest } from "./api.js";
 /** More rows in one view would exhaust the tab's memory. */
 export const MAX_ROW_COUNT = 50_000;
 const SILENCE_TIMEOUT_MILLIS = 15_000;
+/** The gateway reports this retryable refusal in a comment, because an error status would end an EventSource. */
+export const UNAVAILABLE = "unavailable";
+const UNAVAILABLE_MESSAGE = "Waiting: the view is being built, or its pool is not publishing";
 
 /**
  * Yields a snapshot and then the deltas. It throws a GatewayError if the gateway refuses or ends the feed.
@@ -36,6 +39,7 @@ export async function* readEvents(token, views, intervalMillis, signal) {
       const lines = (partialLine + text).split("\n");
       partialLine = lines.pop() ?? "";
       for (const line of lines) {
+        if (line === `: ${UNAVAILABLE}`) throw new GatewayError({ code: UNAVAILABLE, message: UNAVAILABLE_MESSAGE });
         if (line.startsWith("data:")) data += line.slice("data:".length);
         if (line !== "" || data === "") continue;
         const event = /** @type {FeedEvent | { error: ApiError }} */ (parseExactJson(data));

@@ -52,9 +52,10 @@ class ViewCard {
    * @param {ViewUpdate} update
    * @param {number | undefined} timestamp
    */
-  renderUpdate({ page, error }, timestamp) {
-    this.#timestamp = timestamp;
+  renderUpdate({ page, error, isWaiting }, timestamp) {
     this.#error.textContent = error ?? "";
+    if (isWaiting) return;
+    this.#timestamp = timestamp;
     this.table.element.hidden = error !== undefined;
     if (page) this.table.renderPage(page);
   }
@@ -87,6 +88,11 @@ function renderUpdates() {
   // Forces the layout, which takes most of the time.
   document.body.getBoundingClientRect();
   nextRenderMillis = startMillis + 4 * (performance.now() - startMillis);
+}
+
+/** @param {string} name */
+export function isCardInError(name) {
+  return cardsByName.get(name)?.table.element.hidden === true;
 }
 
 /** @param {(filtersByName: Map<string, string>) => unknown} change */

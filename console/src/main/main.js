@@ -4,7 +4,7 @@ import { createToken, fetchStatus, isAuthenticationError, revokeToken } from "./
 import { clearStatus, renderHealth, renderStatus } from "./cluster.js";
 import { getElement, getErrorMessage, setText } from "./dom.js";
 import { addView, splitNames, takeCredentials } from "./fragment.js";
-import { changeViews, showViews, updateViewAges } from "./live-views.js";
+import { changeViews, isCardInError, showViews, updateViewAges } from "./live-views.js";
 import { initializeSqlEditor, resetSqlEditor } from "./sql-editor.js";
 import { resolveViewName } from "./view-status.js";
 
@@ -99,8 +99,11 @@ getElement("sign-in", HTMLFormElement).addEventListener("submit", (event) => {
 getElement("add-view", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   changeViews((views) => {
-    for (const name of splitNames(getInputValue("view-name")))
-      addView(views, resolveViewName(name), getInputValue("view-filter").trim());
+    for (const name of splitNames(getInputValue("view-name")).map(resolveViewName)) {
+      // The card's filter may be the cause of its error, so the new one replaces it.
+      if (isCardInError(name)) views.set(name, "");
+      addView(views, name, getInputValue("view-filter").trim());
+    }
   });
   getElement("add-view", HTMLFormElement).reset();
 });

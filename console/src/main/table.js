@@ -29,7 +29,7 @@ export class PageTable {
    * @param {() => void} onOrderChange
    * @param {(cell: Cell, columnIndex: number) => string} formatCell
    */
-  constructor(onOrderChange, formatCell = (cell) => String(cell ?? "NULL")) {
+  constructor(onOrderChange, formatCell = (cell) => (Object.is(cell, -0) ? "-0" : String(cell ?? "NULL"))) {
     this.#onOrderChange = onOrderChange;
     this.#formatCell = formatCell;
   }

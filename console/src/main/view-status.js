@@ -5,6 +5,8 @@ import { createElement, getElement } from "./dom.js";
 import { ResultTable } from "./table.js";
 
 const SAMPLE_COUNT = 6;
+/** Another pool reports once for each step, which can take many seconds. */
+const POOL_SAMPLE_COUNT = 31;
 const CPU_COLUMN_INDEX = 1;
 const SCHEMA = {
   columns: ["View", "CPU, ms/s", "Freed by a drop", "State, including shared"],
@@ -27,11 +29,12 @@ getElement("view-sizes", HTMLElement).append(viewTable.element);
  */
 export function measureCpuRates({ views, clock_ms: clockMillis }) {
   const sample = { clockMillis, cpuMillisByName: new Map(views.map((view) => [view.name, view.cpu_ms])) };
-  samples = [...samples, sample].slice(-SAMPLE_COUNT);
-  const oldest = samples[0] ?? sample;
+  samples = [...samples, sample].slice(-POOL_SAMPLE_COUNT);
   /** @type {Map<string, number>} */
   const ratesByName = new Map();
   for (const view of views) {
+    const recent = (view.pool ?? "default") === "default" ? samples.slice(-SAMPLE_COUNT) : samples;
+    const oldest = recent.find(({ cpuMillisByName }) => cpuMillisByName.get(view.name) !== undefined) ?? sample;
     const increaseMillis = (view.cpu_ms ?? NaN) - (oldest.cpuMillisByName.get(view.name) ?? NaN);
     const rate = (1000 * increaseMillis) / (clockMillis - oldest.clockMillis);
     if (rate >= 0 && rate < Infinity) ratesByName.set(view.name, Math.round(rate));

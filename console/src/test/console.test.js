@@ -278,8 +278,28 @@ await test("the console", async (context) => {
     await page.locator("#pools .node.healthy", { hasText: /risk.*lag/ }).waitFor();
     const workerId = await page.locator("#nodes > div", { hasText: "Pool risk" }).locator("strong").innerText();
     await saveScreenshot("pools");
+    await watchView("pooled");
+    await getCard("pooled").getByRole("cell", { name: "3", exact: true }).waitFor();
     process.kill(cluster.findNode((node) => node.id === workerId).pid, "SIGKILL");
     await page.locator("#pools .node.failed", { hasText: "not serving" }).waitFor();
+    await page.locator("#cluster-state", { hasText: "pool risk not serving" }).waitFor();
+  });
+
+  await context.test("keeps the other cards live while a pool is down", async () => {
+    await getCard("pooled").getByText("its pool is not publishing").waitFor({ timeout: 120_000 });
+    await runSql("UPDATE accounts SET balance = balance + 1 WHERE id = 3");
+    await waitForLiveCell("79.00");
+    await runSql("UPDATE accounts SET balance = balance - 1 WHERE id = 3");
+    await getCard("pooled").getByRole("button", { name: "Remove" }).click();
+  });
+
+  await context.test("replaces a mistyped filter, and shows a negative zero", async () => {
+    await runSql("CREATE MATERIALIZED VIEW signs AS SELECT id, -(balance * 0)::float8 AS zero FROM accounts");
+    await watchView("signs", "idd = 1");
+    await getCard("signs").getByText("does not exist").waitFor();
+    await watchView("signs", "id = 1");
+    await waitForLiveCell("-0");
+    await getCard("signs").getByRole("button", { name: "Remove" }).click();
   });
 
   await context.test("shows a source that does not run", async () => {
