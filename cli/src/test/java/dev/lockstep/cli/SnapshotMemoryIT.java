@@ -1,5 +1,9 @@
 package dev.lockstep.cli;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -66,6 +70,22 @@ final class SnapshotMemoryIT {
         for (String timestamp : database.queryRows("SELECT timestamp FROM lockstep.snapshots")) {
             assertThat(database.queryLong("SELECT rate FROM rates AS OF " + timestamp))
                     .isEqualTo(7);
+        }
+
+        List<Connection> blocks = new ArrayList<>();
+        try {
+            assertThatThrownBy(() -> {
+                        for (String timestamp : database.queryRows("SELECT timestamp FROM lockstep.snapshots")) {
+                            blocks.add(database.factory().connect());
+                            blocks.getLast().setAutoCommit(false);
+                            Database.queryRows(blocks.getLast(), "SELECT rate FROM rates AS OF " + timestamp);
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53000");
+        } finally {
+            for (Connection block : blocks) {
+                block.close();
+            }
         }
     }
 }

@@ -40,8 +40,8 @@ class FeedDefinitionTest {
     void endsFeedAndRefusesItsCursorOnceColumnsChange(String script) {
         try (Subscription feed = client.subscribe(request, events::add)) {
             TestCluster.waitUntil(() -> feed.getCursor() != null);
-            execute(script);
-            long timestamp = execute("TABLE @");
+            // Only a script with a write reports the timestamp of its commit.
+            long timestamp = execute(script + "; UPDATE @ SET note = 'changed'");
             verifyEndBefore(feed, timestamp);
             try (Subscription resumed = client.subscribe(request.withCursor(feed.getCursor()), events::add)) {
                 verifyEndBefore(resumed, timestamp);
@@ -67,7 +67,7 @@ class FeedDefinitionTest {
     private void verifyEndBefore(Subscription feed, long timestamp) {
         TestCluster.waitUntil(
                 () -> feed.getCompletion().isDone() || events.getLast().getTimestamp() >= timestamp);
-        assertThat(feed.getCompletion()).isCompletedExceptionally();
+        assertThat(events.getLast().getTimestamp()).isLessThan(timestamp);
         assertThat(LockstepException.from(feed.getCompletion().exceptionNow()).getCode())
                 .isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }

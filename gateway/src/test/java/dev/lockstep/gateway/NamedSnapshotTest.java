@@ -1,5 +1,8 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.state.StateStore;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.query.SqlSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -154,6 +157,39 @@ class NamedSnapshotTest {
 
         assertThat(readValue("SELECT expiry_timestamp - timestamp FROM lockstep.snapshots WHERE name = '@_long'", null))
                 .isEqualTo(Duration.ofDays(35).toMillis());
+    }
+
+    @Test
+    void appliesTheGrantsOfARewrittenTable() {
+        createTable();
+        execute("CREATE USER @ PASSWORD 'secret'");
+        long timestamp = createSnapshot();
+        execute("ALTER TABLE @ ALTER rate TYPE numeric(14,6)");
+        execute("ALTER TABLE @ ALTER rate TYPE numeric(14,2); GRANT READ ON @ TO @");
+        String query = "SELECT rate FROM %s WHERE id = 1 AS OF %d".formatted(name, timestamp);
+        try (LockstepClient user = connectUser()) {
+            assertThat(user.query(query).getValue(0, 0)).isEqualTo(10L);
+            execute("REVOKE READ ON @ FROM @");
+            assertThatThrownBy(() -> user.query(query)).hasMessageContaining("permission denied");
+        }
+    }
+
+    @Test
+    void preparesAQueryOfATableThatOnlyASnapshotHas() {
+        createTable();
+        createSnapshot();
+        execute("DROP TABLE @");
+        Gateway gateway = cluster.gateways.getFirst();
+        long dropTimestamp = gateway.fetchStrictSnapshot().join().timestamp();
+        for (long ageMillis : List.of(StateStore.HISTORY_MILLIS / 2, StateStore.HISTORY_MILLIS)) {
+            TestCluster.waitUntil(() -> gateway.getPublishedTimestamp() > dropTimestamp + ageMillis);
+        }
+
+        String query = "SELECT rate FROM %s AS OF $1".formatted(name);
+        assertThat(new SqlSession(gateway, Gateway.SUPERUSER_NAME)
+                        .prepare(SqlParser.parse(query).getFirst(), List.of())
+                        .columns())
+                .hasSize(1);
     }
 
     private LockstepClient connectUser() {

@@ -1,5 +1,10 @@
 package dev.lockstep.query;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import dev.lockstep.sql.system.SnapshotStatus;
+import dev.lockstep.plan.catalog.CatalogTable;
+import com.google.common.collect.Iterables;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -162,13 +167,22 @@ final class SessionBinder {
             }
             long newest = waiter.await(backend.acquireSnapshot(new ReadOptions(null, null, 0)))
                     .timestamp();
-            ReadOptions oldest = new ReadOptions(Math.max(1, newest - StateStore.HISTORY_MILLIS), null, 0);
-            try {
-                return describer.apply(
-                        waiter.await(backend.acquireSnapshot(oldest)).catalog());
-            } catch (LockstepException _) {
-                throw failure;
+            List<Long> timestamps = new ArrayList<>(List.of(Math.max(1, newest - StateStore.HISTORY_MILLIS)));
+            backend.findSnapshotService().ifPresent(service -> waiter.await(service.listSnapshots()).stream()
+                    .map(SnapshotStatus::timestamp)
+                    .sorted(Comparator.reverseOrder())
+                    .forEach(timestamps::add));
+            for (long timestamp : timestamps) {
+                try {
+                    return describer.apply(
+                        waiter.await(backend.acquireSnapshot(new ReadOptions(timestamp, null, 0))).catalog());
+                } catch (LockstepException earlierFailure) {
+                    if (earlierFailure.getCode() == ErrorCode.QUERY_CANCELED) {
+                        throw earlierFailure;
+                    }
+                }
             }
+            throw failure;
         }
     }
 
@@ -241,13 +255,25 @@ final class SessionBinder {
             for (Grant grant : grants) {
                 boolean isDropped =
                         grant.relationId() != Grant.ALL_RELATIONS && newest.findRelation(grant.relationId()) == null;
-                if (isDropped) {
+                CatalogTable successor = isDropped ? findRewrittenTable(catalog, newest, grant.relationId()) : null;
+                if (successor != null) {
+                    newest.checkGrant(user, new Grant(grant.privilege(), successor.id()));
+                } else if (isDropped) {
                     checkDroppedGrant(catalog, user, grant);
                 } else {
                     newest.checkGrant(user, grant);
                 }
             }
         };
+    }
+
+    /** Returns the table of {@code newest} that has taken over the grants of one in {@code catalog} through rewrites. */
+    private static @Nullable CatalogTable findRewrittenTable(Catalog catalog, Catalog newest, int relationId) {
+        if (!(catalog.findRelation(relationId) instanceof CatalogTable table)) {
+            return null;
+        }
+        int originalId = table.evolution().originalId() == 0 ? relationId : table.evolution().originalId();
+        return Iterables.find(newest.getTables(), candidate -> candidate.evolution().originalId() == originalId, null);
     }
 
     /** A dropped relation has no grants. Those of {@code catalog}, which has it, apply until any of the user's is revoked. */

@@ -223,7 +223,13 @@ final class SessionTransaction implements WriteContext {
     /** Returns the snapshot that all reads of the transaction share; the first call's options choose it. */
     Snapshot acquireSnapshot(ReadOptions options) {
         if (snapshot == null) {
-            snapshot = waiter.await(backend.acquireSnapshot(options.withMinTimestamp(writeSnapshotTimestamp)));
+            Snapshot acquired = waiter.await(backend.acquireSnapshot(options.withMinTimestamp(writeSnapshotTimestamp)));
+            if (acquired.stored() != null) {
+                QueryMemory.Reservation reservation = waiter.openHeapReservation();
+                reservation.resize(acquired.stored().getCatalogHeapBytes());
+                holdRelease = reservation::close;
+            }
+            snapshot = acquired;
             isSnapshotStrict = options.asOfTimestamp() == null && options.maxStalenessMillis() == null;
         }
         Long asOfTimestamp = options.asOfTimestamp();

@@ -21,6 +21,9 @@ public record Snapshot(
     /** The rows of a named snapshot. Thread-safe. */
     public interface StoredRelations {
         RowScan openScan(ReadRequest request);
+
+        /** Returns the heap of the snapshot's catalog that a transaction must account for while it reads them. */
+        long getCatalogHeapBytes();
     }
 
     public Snapshot(long timestamp, Catalog catalog, boolean isAsOf, long minSourceTimestamp) {

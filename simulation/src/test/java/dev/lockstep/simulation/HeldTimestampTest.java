@@ -1,5 +1,8 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.core.Pools;
+import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +68,26 @@ class HeldTimestampTest {
         cluster.gateway.holdSnapshot(snapshot);
         cluster.runSeconds(30);
         assertThat(cluster.readRows(snapshot, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
+    }
+
+    @Test
+    @KnownBug(id = "R421", failure = "older than the oldest readable timestamp")
+    void holdsTimestampWhileWorkersAreAdded() {
+        Snapshot snapshot = acquireSnapshot();
+        cluster.gateway.holdSnapshot(snapshot);
+        cluster.writeRow("accounts", 1, 400);
+        cluster.runSeconds(80);
+        cluster.engine.getCluster().addNode(NodeRole.WORKER, Pools.DEFAULT);
+        cluster.runSeconds(60);
+        assertThat(cluster.readRows(snapshot, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
+    }
+
+    @Test
+    @KnownBug(id = "R422", failure = "has no contents at timestamp")
+    void readsViewWithinItsRetentionAfterAColumnWasAppended() {
+        cluster.replaceView("total", "SELECT sum(balance) AS amount, count(*) FROM accounts");
+        cluster.runSeconds(80);
+        assertThat(cluster.readRows(acquireSnapshot(), "total")).isEqualTo(FIRST_TOTAL);
     }
 
     private void replaceViewTwice() {

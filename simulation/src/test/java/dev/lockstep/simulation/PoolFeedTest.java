@@ -1,5 +1,7 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.core.Pools;
+import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.ErrorCode;
@@ -126,6 +128,18 @@ class PoolFeedTest {
         cluster.waitForGateway();
         connect(List.of("risk_count"));
         cluster.runSeconds(20);
+        assertThat(sink.failure).isNull();
+        assertThat(sink.rowsByViewName.get("risk_count")).isEqualTo(Map.of(List.of(2L), 1L));
+    }
+
+    @Test
+    @KnownBug(id = "R503", failure = "was not published within.*pool=default")
+    void resumesFeedOfHealthyPoolWhileTheDefaultPoolIsDown() {
+        connect(List.of("risk_count"));
+        cluster.engine.getCluster().getWorkers(Pools.DEFAULT).forEach(SimulatedNode::kill);
+        cluster.writeRow("rates", 2, 1);
+        connect(List.of("risk_count"));
+        cluster.runSeconds(15);
         assertThat(sink.failure).isNull();
         assertThat(sink.rowsByViewName.get("risk_count")).isEqualTo(Map.of(List.of(2L), 1L));
     }

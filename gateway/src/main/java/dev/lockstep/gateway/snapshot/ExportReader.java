@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.snapshot;
 
+import dev.lockstep.plan.catalog.CatalogCodec;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
@@ -46,13 +47,19 @@ public final class ExportReader {
     /** Concurrent readers share one decoded value, also if it is too large for the cache. */
     private final Map<Object, CompletableFuture<Decoded>> pendingLoads = new HashMap<>();
 
+    /** A catalog's encoding is compressed, so its length says little about its heap. */
+    record SizedCatalog(Catalog catalog, long heapBytes) {
+        static SizedCatalog decode(byte[] bytes) {
+            Catalog catalog = CatalogCodec.decode(bytes);
+            return new SizedCatalog(catalog, DefinitionLimits.estimateHeapBytes(catalog));
+        }
+    }
+
     private record Decoded(Object value, long heapBytes) {
-        /** A catalog's encoding is compressed, so its length says little about the heap. */
         static Decoded of(Object value, int encodedBytes) {
             return new Decoded(
                     value,
-                    value instanceof Catalog catalog
-                            ? DefinitionLimits.estimateHeapBytes(catalog)
+                    value instanceof SizedCatalog sized ? sized.heapBytes
                             : (long) HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes);
         }
     }

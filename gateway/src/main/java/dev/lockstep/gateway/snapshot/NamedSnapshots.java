@@ -162,27 +162,8 @@ public final class NamedSnapshots implements SnapshotService {
     private CompletableFuture<Snapshot> openSnapshot(long timestamp, ExportManifest manifest) {
         ExportManifest.Relations relations = (ExportManifest.Relations) manifest.content();
         return context.reader()
-                .readMetadata(manifest, relations.catalog(), CatalogCodec::decode, Catalog.class)
-                .thenApply(catalog -> new Snapshot(
-                        timestamp,
-                        catalog,
-                        true,
-                        0,
-                        request -> context.openLazyScan(() -> {
-                            ExportManifest.ReadError error =
-                                    relations.errorsByRelationId().get(request.relationId());
-                            if (error != null) {
-                                throw new LockstepException(ErrorCode.fromId(error.codeId()), error.message());
-                            }
-                            Extent rows = relations.rowsByRelationId().get(request.relationId());
-                            if (rows == null) {
-                                throw LockstepException.format(
-                                        ErrorCode.UNDEFINED_TABLE,
-                                        "a table of the query was created after the snapshot's timestamp=%d",
-                                        timestamp);
-                            }
-                            return context.reader()
-                                    .openScan(manifest, rows, catalog.getRelation(request.relationId()), request);
-                        })));
+                .readMetadata(manifest, relations.catalog(), ExportReader.SizedCatalog::decode, ExportReader.SizedCatalog.class)
+                .thenApply(sized -> new Snapshot(
+                        timestamp, sized.catalog(), true, 0, new SnapshotRelations(context, timestamp, manifest, sized)));
     }
 }
