@@ -6,4 +6,4 @@
 
 **Fix.** That is checked first, and gives the retryable `unavailable`.
 
-**Test.** `ClientPositionsTest.asksAClientToRetryOnAStandbyThatHasNotImportedItsPosition`.
+**Tests.** `LaggingStandbyIT`, and `ClientPositionsTest.asksAClientToRetryOnAStandbyThatHasNotImportedItsPosition`.

@@ -6,4 +6,6 @@
 
 **Fix.** The cursor is resumable only if every result has its timestamp. Otherwise `min_timestamp` still accepts it, and a feed refuses it.
 
+The finder's script does not look at the feed's status, so it takes the refusal, which its report proposes, for a feed without changes, and still exits 1.
+
 **Test.** `FeedDefinitionTest.continuesAScriptsResultsOnlyIfAllHaveItsTimestamp`.

@@ -28,7 +28,7 @@ public record Cursor(
         Map<Integer, Long> lagMillisByViewId) {
     public static final long MAX_LINEAGE_ID = (1L << 62) - 1;
 
-    private static final Pattern CURSOR_PATTERN =
+    public static final Pattern CURSOR_PATTERN =
             Pattern.compile("(0?)([1-9][0-9]{0,17}|0)-([0-9]{1,19})((?:\\.[0-9]{1,9}+){0,1024}+)"
                     + "((?:_[0-9]{1,9}+_[0-9]{1,18}+){0,1024}+)");
     private static final Pattern TIMESTAMP_PATTERN = Pattern.compile("-?[0-9]+");

@@ -257,6 +257,14 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<Catalog> fetchCatalog(long seenTimestamp) {
+        return fetchStrictSnapshot().thenApply(strict -> {
+            CursorValidator.checkImported(getHistory(), seenTimestamp, strict.timestamp());
+            return strict.catalog();
+        });
+    }
+
+    @Override
     public CompletableFuture<Catalog> fetchWriteCatalog() {
         return catalogs.getLease().acquireLease().thenApply(_ -> catalogs.getCatalog());
     }

@@ -11,6 +11,7 @@ import dev.lockstep.core.LockstepException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -96,6 +97,8 @@ class ForeignCursorsTest {
                             cluster.administrator.query(List.of(query), options.withMinCursor(foreign.toString())))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_MISMATCH);
         }
+        Cursor inError = new Cursor(timestamp, cursor.lineageId(), true, List.of(3), Map.of(4, 250L));
+        cluster.administrator.execute("SET min_timestamp = '%s'; %s".formatted(inError, query));
         String request = "{'queries':['" + query + "'],'min_timestamp':'%s'}";
         assertThat(http.post("/v1/query", request.formatted(cursor)).status()).isEqualTo(200);
         for (Cursor refused : List.of(foreign, new Cursor(timestamp + 3_600_000, cursor.lineageId()))) {

@@ -1,8 +1,5 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.state.StateStore;
-import dev.lockstep.sql.parser.SqlParser;
-import dev.lockstep.query.SqlSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Rows;
+import dev.lockstep.query.SqlSession;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.state.StateStore;
 import dev.lockstep.worker.DataflowOptions;
 import java.io.IOException;
 import java.time.Duration;

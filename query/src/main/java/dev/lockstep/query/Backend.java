@@ -29,6 +29,11 @@ public interface Backend {
     /** Returns a catalog with every change that was committed before this call. */
     CompletableFuture<Catalog> fetchCatalog();
 
+    /** Like {@link #fetchCatalog()}, but fails retryably on a standby that has not imported {@code seenTimestamp}. */
+    default CompletableFuture<Catalog> fetchCatalog(long seenTimestamp) {
+        return fetchCatalog();
+    }
+
     /** Completes once the cached catalog is recent enough to authorize the rows of an open cursor. It never fails. */
     default CompletableFuture<Void> awaitRecentCatalog() {
         return CompletableFuture.completedFuture(null);

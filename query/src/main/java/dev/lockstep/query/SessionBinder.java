@@ -1,16 +1,14 @@
 package dev.lockstep.query;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import dev.lockstep.sql.system.SnapshotStatus;
-import dev.lockstep.plan.catalog.CatalogTable;
 import com.google.common.collect.Iterables;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.ConnectorActivation;
 import dev.lockstep.plan.catalog.Grant;
@@ -20,11 +18,15 @@ import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.StatementDescription;
 import dev.lockstep.sql.syntax.StatementSyntax;
+import dev.lockstep.sql.system.SnapshotStatus;
 import dev.lockstep.state.StateStore;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds and authorizes one user's statements: against the cached catalog first, and a fresh one if that fails. */
@@ -38,6 +40,7 @@ final class SessionBinder {
     private boolean lastStatementNamesRelations;
     private Set<Grant> lastGrants = Set.of();
     private Runnable lastAccessCheck = () -> {};
+    private long requestMinTimestamp;
 
     SessionBinder(Backend backend, Waiter waiter, Login login, SessionSettings settings) {
         this.settings = settings;
@@ -129,7 +132,7 @@ final class SessionBinder {
         if (timestamp == null) {
             return hasAsOfParameter(parsed)
                     ? describeWithDroppedRelations(pendingCatalog, describer)
-                    : resolve(pendingCatalog, describer);
+                    : resolve(pendingCatalog, () -> findSeenTimestamp(parsed, List.of()), describer);
         }
         try {
             Snapshot snapshot = waiter.await(backend.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
@@ -140,7 +143,7 @@ final class SessionBinder {
             }
             // A timestamp that is unreadable now may be readable at the execution, which otherwise reports the failure.
             try {
-                return resolve(pendingCatalog, describer);
+                return resolve(pendingCatalog, settings::getMinTimestamp, describer);
             } catch (LockstepException _) {
                 throw failure;
             }
@@ -160,7 +163,7 @@ final class SessionBinder {
     private StatementDescription describeWithDroppedRelations(
             @Nullable PendingCatalog pendingCatalog, Function<Catalog, StatementDescription> describer) {
         try {
-            return resolve(pendingCatalog, describer);
+            return resolve(pendingCatalog, settings::getMinTimestamp, describer);
         } catch (LockstepException failure) {
             if (failure.getCode() != ErrorCode.UNDEFINED_TABLE) {
                 throw failure;
@@ -168,14 +171,15 @@ final class SessionBinder {
             long newest = waiter.await(backend.acquireSnapshot(new ReadOptions(null, null, 0)))
                     .timestamp();
             List<Long> timestamps = new ArrayList<>(List.of(Math.max(1, newest - StateStore.HISTORY_MILLIS)));
-            backend.findSnapshotService().ifPresent(service -> waiter.await(service.listSnapshots()).stream()
-                    .map(SnapshotStatus::timestamp)
-                    .sorted(Comparator.reverseOrder())
-                    .forEach(timestamps::add));
+            backend.findSnapshotService()
+                    .ifPresent(service -> waiter.await(service.listSnapshots()).stream()
+                            .map(SnapshotStatus::timestamp)
+                            .sorted(Comparator.reverseOrder())
+                            .forEach(timestamps::add));
             for (long timestamp : timestamps) {
                 try {
-                    return describer.apply(
-                        waiter.await(backend.acquireSnapshot(new ReadOptions(timestamp, null, 0))).catalog());
+                    return describer.apply(waiter.await(backend.acquireSnapshot(new ReadOptions(timestamp, null, 0)))
+                            .catalog());
                 } catch (LockstepException earlierFailure) {
                     if (earlierFailure.getCode() == ErrorCode.QUERY_CANCELED) {
                         throw earlierFailure;
@@ -200,7 +204,9 @@ final class SessionBinder {
     Statement bind(@Nullable PendingCatalog pendingCatalog, ParsedStatement parsed, List<Literal> values) {
         IntPredicate isUncommitted = id -> pendingCatalog != null && pendingCatalog.isUncommitted(id);
         Statement statement = resolve(
-                pendingCatalog, catalog -> bindAgainst(catalog, isUncommitted, parsed, values, settings.getTimeZone()));
+                pendingCatalog,
+                () -> findSeenTimestamp(parsed, values),
+                catalog -> bindAgainst(catalog, isUncommitted, parsed, values, settings.getTimeZone()));
         if (pendingCatalog != null && !(statement instanceof Statement.Rollback)) {
             lastAccessCheck.run();
         }
@@ -272,8 +278,11 @@ final class SessionBinder {
         if (!(catalog.findRelation(relationId) instanceof CatalogTable table)) {
             return null;
         }
-        int originalId = table.evolution().originalId() == 0 ? relationId : table.evolution().originalId();
-        return Iterables.find(newest.getTables(), candidate -> candidate.evolution().originalId() == originalId, null);
+        int originalId = table.evolution().originalId() == 0
+                ? relationId
+                : table.evolution().originalId();
+        return Iterables.find(
+                newest.getTables(), candidate -> candidate.evolution().originalId() == originalId, null);
     }
 
     /** A dropped relation has no grants. Those of {@code catalog}, which has it, apply until any of the user's is revoked. */
@@ -288,7 +297,24 @@ final class SessionBinder {
                 grant);
     }
 
-    private <T> T resolve(@Nullable PendingCatalog pendingCatalog, Function<Catalog, T> resolver) {
+    /** Sets the min_timestamp of the current request, if that has one beside the session's. */
+    void setRequestMinTimestamp(long timestamp) {
+        requestMinTimestamp = timestamp;
+    }
+
+    /** Returns the newest timestamp that the client claims to have seen, so that its names may be from then. */
+    private long findSeenTimestamp(ParsedStatement parsed, List<Literal> values) {
+        long minTimestamp = Math.max(requestMinTimestamp, settings.getMinTimestamp());
+        try {
+            Cursor cursor = Binder.findFeedCursor(parsed.syntax(), values, settings.getTimeZone());
+            return cursor == null ? minTimestamp : Math.max(minTimestamp, cursor.timestamp());
+        } catch (LockstepException _) {
+            return minTimestamp;
+        }
+    }
+
+    private <T> T resolve(
+            @Nullable PendingCatalog pendingCatalog, LongSupplier seenTimestamp, Function<Catalog, T> resolver) {
         if (pendingCatalog != null) {
             return resolver.apply(pendingCatalog.getCatalog());
         }
@@ -296,7 +322,7 @@ final class SessionBinder {
         try {
             return resolver.apply(cached);
         } catch (LockstepException failure) {
-            Catalog fresh = waiter.await(backend.fetchCatalog());
+            Catalog fresh = waiter.await(backend.fetchCatalog(seenTimestamp.getAsLong()));
             if (fresh.getVersion() == cached.getVersion()) {
                 throw failure;
             }

@@ -2,6 +2,7 @@ package dev.lockstep.query;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
@@ -50,7 +51,7 @@ public final class SessionSettings {
 
     private static final ImmutableMap<String, Setting> SETTINGS = ImmutableMap.<String, Setting>builder()
             .put(MAX_STALENESS, defineMutable(OFF, OFF + "|" + DURATION))
-            .put(MIN_TIMESTAMP, defineMutable(OFF, OFF + "|\\d{1,18}(-\\d{1,19})?"))
+            .put(MIN_TIMESTAMP, defineMutable(OFF, OFF + "|\\d{1,18}|" + Cursor.CURSOR_PATTERN))
             .put(STATEMENT_TIMEOUT, defineMutable("0", DURATION))
             .put("application_name", defineMutable("", ".{0,255}"))
             .put("client_min_messages", defineMutable("notice", "debug[1-5]?|log|notice|warning|error"))
@@ -200,6 +201,14 @@ public final class SessionSettings {
 
     boolean readsStrictly() {
         return getValue(MAX_STALENESS).equalsIgnoreCase(OFF);
+    }
+
+    /** Returns the timestamp of min_timestamp, or 0. */
+    long getMinTimestamp() {
+        String text = getValue(MIN_TIMESTAMP);
+        return text.equalsIgnoreCase(OFF)
+                ? 0
+                : ReadOptions.STRICT.withRequestedMinTimestamp(text).minTimestamp();
     }
 
     /** Returns the options of a read on a connection that has seen {@code seenTimestamp}. */

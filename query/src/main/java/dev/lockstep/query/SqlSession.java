@@ -284,6 +284,7 @@ public final class SqlSession {
 
     /** Runs SELECT statements at one timestamp and returns it. {@code handler} reads each result, in order. */
     public long executeQueries(List<String> queries, ReadOptions options, Consumer<Rows> handler) {
+        binder.setRequestMinTimestamp(options.minTimestamp());
         Snapshot snapshot = null;
         for (String query : queries) {
             snapshot = runStatement(() -> {

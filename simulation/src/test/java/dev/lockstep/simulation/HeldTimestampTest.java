@@ -1,13 +1,13 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.sequencer.NodeRole;
-import dev.lockstep.core.Pools;
-import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

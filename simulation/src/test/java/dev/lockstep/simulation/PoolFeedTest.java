@@ -1,12 +1,12 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.core.Pools;
-import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Pools;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;

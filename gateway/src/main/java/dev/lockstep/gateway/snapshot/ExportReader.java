@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.snapshot;
 
-import dev.lockstep.plan.catalog.CatalogCodec;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
@@ -13,6 +12,7 @@ import dev.lockstep.dataflow.read.StoredRowReader;
 import dev.lockstep.gateway.read.ComputeThreads;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.query.RowScan;
@@ -59,7 +59,8 @@ public final class ExportReader {
         static Decoded of(Object value, int encodedBytes) {
             return new Decoded(
                     value,
-                    value instanceof SizedCatalog sized ? sized.heapBytes
+                    value instanceof SizedCatalog sized
+                            ? sized.heapBytes
                             : (long) HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes);
         }
     }

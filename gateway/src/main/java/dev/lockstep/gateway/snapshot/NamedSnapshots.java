@@ -6,11 +6,9 @@ import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.dataflow.read.Extent;
 import dev.lockstep.gateway.read.ComputeThreads;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.SnapshotService;
 import dev.lockstep.query.ViewRebuilds;
@@ -162,8 +160,16 @@ public final class NamedSnapshots implements SnapshotService {
     private CompletableFuture<Snapshot> openSnapshot(long timestamp, ExportManifest manifest) {
         ExportManifest.Relations relations = (ExportManifest.Relations) manifest.content();
         return context.reader()
-                .readMetadata(manifest, relations.catalog(), ExportReader.SizedCatalog::decode, ExportReader.SizedCatalog.class)
+                .readMetadata(
+                        manifest,
+                        relations.catalog(),
+                        ExportReader.SizedCatalog::decode,
+                        ExportReader.SizedCatalog.class)
                 .thenApply(sized -> new Snapshot(
-                        timestamp, sized.catalog(), true, 0, new SnapshotRelations(context, timestamp, manifest, sized)));
+                        timestamp,
+                        sized.catalog(),
+                        true,
+                        0,
+                        new SnapshotRelations(context, timestamp, manifest, sized)));
     }
 }

@@ -2,13 +2,14 @@ package dev.lockstep.gateway.snapshot;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.read.Extent;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
-import dev.lockstep.dataflow.read.Extent;
 
 /** The rows of the named snapshot at {@code timestamp}. */
-record SnapshotRelations(ExportContext context, long timestamp, ExportManifest manifest, ExportReader.SizedCatalog sized)
+record SnapshotRelations(
+        ExportContext context, long timestamp, ExportManifest manifest, ExportReader.SizedCatalog sized)
         implements Snapshot.StoredRelations {
     /** The cache holds many catalogs of this size, so their readers share them. */
     private static final long UNCOUNTED_CATALOG_BYTES = 2 << 20;
@@ -28,7 +29,8 @@ record SnapshotRelations(ExportContext context, long timestamp, ExportManifest m
                         "a table of the query was created after the snapshot's timestamp=%d",
                         timestamp);
             }
-            return context.reader().openScan(manifest, rows, sized.catalog().getRelation(request.relationId()), request);
+            return context.reader()
+                    .openScan(manifest, rows, sized.catalog().getRelation(request.relationId()), request);
         });
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.sql.binder;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -164,6 +165,21 @@ public final class Binder {
             bound = LenientBinding.callLeniently(binding);
         }
         return view.withBinding(bound).withText(queryText, bound.dependencyIds());
+    }
+
+    /** Returns the AFTER of a statement's feed without resolving its views, or null if it has none. */
+    public static @Nullable Cursor findFeedCursor(
+            StatementSyntax syntax, List<Literal> parameterValues, SqlTimeZone zone) {
+        List<Expression> parameters =
+                parameterValues.stream().map(Constants::fromParameterValue).toList();
+        return switch (syntax) {
+            case SubscribeSyntax subscribe ->
+                new RowExpressionBinder(new BindingContext(Catalog.EMPTY, parameters, zone))
+                        .evaluateCursor(subscribe.after(), "AFTER");
+            case DeclareSyntax declare -> findFeedCursor(declare.source(), parameterValues, zone);
+            case CopyToSyntax copy -> findFeedCursor(copy.source(), parameterValues, zone);
+            default -> null;
+        };
     }
 
     /** Returns the AS OF of a statement's query without resolving its relations, or null if it has none. */
