@@ -9,5 +9,6 @@
 **Fix.** The guard follows the statement, as it does for `UPDATE` and `DELETE`.
 
 **Cost.** Such a statement can get `40001` in autocommit too. The gateway evaluates it, so its rows must fit the user's memory.
+In one run each on a busy machine, 3.2 million rows took 13.8 s instead of 3.1 s.
 
 **Tests.** `BindingConflictTest.guardsAnUpsertFromItsOwnTable`, `RandomInterleavingTest`.

@@ -259,7 +259,9 @@ public final class IngestStream {
             entry.refuse(LockstepException.from(failure));
             return resolver == null || state == State.CLOSED
                     ? failedFuture(failure)
-                    : service.retryHasher.hashSegment(bytes, hasClientStream).thenApply(PendingEntry.HashedChunk::new);
+                    : service.retryHasher
+                            .hashSegment(bytes, resolver.isReplaying())
+                            .thenApply(PendingEntry.HashedChunk::new);
         });
         entry.chunks.add(stored);
         entry.unstoredChunkCount++;

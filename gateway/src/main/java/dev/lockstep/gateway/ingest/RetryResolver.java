@@ -79,6 +79,11 @@ final class RetryResolver {
         this.client = client;
     }
 
+    /** Returns whether the client encodes an earlier instance's transactions again. Any other retry has the encoding of its original. */
+    boolean isReplaying() {
+        return client != null && client.replayEndSequence() != null;
+    }
+
     boolean isKnownApplied(long sequence) {
         return sequence <= history.lastSequence();
     }
@@ -275,7 +280,7 @@ final class RetryResolver {
 
     /** Another encoding proves other content only if the client cannot have encoded the retry with another definition than {@code original}. */
     private CompletableFuture<List<Verdict>> resolveMismatch(long sequence, SequencedEntry original) {
-        if (client == null || client.replayEndSequence() == null) {
+        if (!isReplaying()) {
             return failAllCopies(createContentError(sequence));
         }
         return service.retryHasher
@@ -310,7 +315,7 @@ final class RetryResolver {
 
     private CompletableFuture<long[]> hashFromIndex(List<? extends PendingEntry.Chunk> chunks, int firstIndex) {
         return service.retryHasher
-                .hashChunks(chunks, client != null)
+                .hashChunks(chunks, isReplaying())
                 .thenApply(TransactionHashes::getHashes)
                 .thenApply(hashes -> Arrays.copyOfRange(hashes, firstIndex, hashes.length));
     }
