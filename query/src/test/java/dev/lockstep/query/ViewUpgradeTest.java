@@ -324,6 +324,11 @@ final class ViewUpgradeTest {
         upgradeViews();
 
         assertThat(backend.getCachedCatalog().getRelation("v").getColumnTypes()).hasToString("[numeric(12,2)]");
+        runScript(
+                session,
+                "CREATE VIEW plain (largest) AS TABLE v; CREATE TABLE copy AS SELECT largest, amount FROM plain, t");
+        assertThat(backend.getCachedCatalog().getRelation("copy").getColumnTypes())
+                .hasToString("[numeric, numeric(12,2)]");
         runScript(session, "CREATE OR REPLACE MATERIALIZED VIEW v AS " + query);
         assertThat(backend.getCachedCatalog().getRelation("v").getColumnTypes()).hasToString("[numeric]");
     }

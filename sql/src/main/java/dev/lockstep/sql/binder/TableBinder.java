@@ -15,17 +15,22 @@ import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.expression.value.WordComparator;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.plan.catalog.TableRetention;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.query.BindingContext;
+import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.query.TypeNames;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
+import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.ColumnSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateTable;
@@ -79,13 +84,17 @@ final class TableBinder {
         if (names.size() > query.columns().size()) {
             throw new LockstepException(ErrorCode.SYNTAX_ERROR, "too many column names were specified");
         }
+        List<Column> declared = listDeclaredColumns(create.query().query(), query, context);
         List<ColumnSyntax> syntaxes = new ArrayList<>();
         List<Column> columns = new ArrayList<>();
         List<Expression> values = new ArrayList<>();
         for (int index = 0; index < query.columns().size(); index++) {
             Column output = query.columns().get(index);
             syntaxes.add(new ColumnSyntax(
-                    index < names.size() ? names.get(index) : output.name(), toTypeName(output.type()), false, null));
+                    index < names.size() ? names.get(index) : output.name(),
+                    toTypeName(declared.get(index).type()),
+                    false,
+                    null));
             columns.add(bindColumn(syntaxes.getLast(), false));
             values.add(new RowExpressionBinder(context)
                     .assignToColumn(new Expression.ColumnReference(index, output.type()), columns.getLast()));
@@ -97,6 +106,33 @@ final class TableBinder {
                 new CreateTable(create.name(), create.ifNotExists(), syntaxes, List.of(), create.options()),
                 query.withResult(values, columns),
                 create.withData());
+    }
+
+    /** A view of an earlier release keeps the bounds of a column such as {@code max(amount)}, so the views are bound again to tell the declared ones. */
+    private static List<Column> listDeclaredColumns(
+            QuerySyntax syntax, Statement.Select query, BindingContext context) {
+        Catalog catalog = context.getCatalog();
+        List<CatalogView> views = Dependencies.listInputViews(catalog, context.getReferencedRelationIds(), _ -> true);
+        if (views.isEmpty()
+                || query.columns().stream().allMatch(column -> column.type().precision() == DataType.UNSPECIFIED)) {
+            return query.columns();
+        }
+        try {
+            for (CatalogView view : views) {
+                catalog = catalog.buildNextVersion()
+                        .putRelation(ViewReplacer.keepNames(
+                                view, Binder.bindViewText(catalog, view, view.queryText(), context.peekZone())))
+                        .build();
+            }
+            return QueryBinder.bind(syntax, context.withCatalog(catalog)).getColumns();
+        } catch (LockstepException failure) {
+            if (failure.getCode() == ErrorCode.QUERY_CANCELED
+                    || failure.getCode().isRetryable()) {
+                throw failure;
+            }
+            // This release refuses the text of a view.
+            return query.columns();
+        }
     }
 
     /** A computed numeric has a scale but no precision, and becomes a column without either. */

@@ -58,14 +58,20 @@ final class ViewReplacer {
                     notices.add("view \"%s\" takes the time zone %s, because an earlier release has not stored its own"
                             .formatted(view.name(), sessionZone.name()));
                 }
-                List<Column> columns = Streams.zip(
+                putView(view, keepNames(view, bound));
+            }
+        }
+    }
+
+    /** Returns {@code bound}, whose columns have the names of its query, with those of {@code view}. */
+    static CatalogView keepNames(CatalogView view, CatalogView bound) {
+        return bound.withNames(
+                view.name(),
+                Streams.zip(
                                 bound.columns().stream(),
                                 view.columns().stream(),
                                 (column, named) -> column.withName(named.name()))
-                        .toList();
-                putView(view, bound.withNames(view.name(), columns));
-            }
-        }
+                        .toList());
     }
 
     private CatalogView bindDependent(CatalogView view) {

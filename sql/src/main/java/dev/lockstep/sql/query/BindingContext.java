@@ -76,6 +76,11 @@ public final class BindingContext {
         this.parameterUses = new ParameterUses(parameters);
     }
 
+    /** Returns a new context with the same parameters and zone. */
+    public BindingContext withCatalog(Catalog otherCatalog) {
+        return new BindingContext(otherCatalog, parameters, zone);
+    }
+
     public Catalog getCatalog() {
         return catalog;
     }
