@@ -196,7 +196,7 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
             Catalog.Builder marked = catalog.buildNextVersion();
             catalog.getConnectors().stream()
                     .filter(connector -> !connector.isPaused(oldIncarnationId))
-                    .forEach(connector -> marked.putConnector(ConnectorActivation.RESUME.markConnector(connector)));
+                    .forEach(connector -> marked.putConnector(ConnectorActivation.PROMOTE.markConnector(connector)));
             return catalogEditor.apply(ConnectorActivation.resolveMarks(
                     marked.build().withVersion(catalog.getVersion()),
                     state.history().incarnationId(),

@@ -25,6 +25,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class KafkaSinkIT extends KafkaFixture {
     @Test
@@ -134,18 +136,55 @@ final class KafkaSinkIT extends KafkaFixture {
         lockstep.execute("DROP SINK owned");
     }
 
-    @Test
-    void takesASnapshotIfItsTopicIsReplaced() throws Exception {
-        startSink("replaced");
+    @ParameterizedTest
+    @ValueSource(strings = {"replaced", "idle"})
+    void takesASnapshotIfItsTopicIsReplaced(String name) throws Exception {
+        startSink(name);
         try (Admin admin = broker.createAdmin()) {
-            admin.deleteTopics(List.of("replaced")).all().get();
+            admin.deleteTopics(List.of(name)).all().get();
         }
 
-        lockstep.execute("INSERT INTO replaced_rows VALUES (2)");
+        if (!name.equals("idle")) {
+            lockstep.execute("INSERT INTO %s_rows VALUES (2)".formatted(name));
+        }
 
+        waitForSecondSnapshot(name);
+    }
+
+    /** A committed record without a progress record is what remains if the progress topic loses its newest records. */
+    @Test
+    void takesASnapshotIfItsTopicHasRecordsBeyondTheProgress() throws Exception {
+        startSink("ahead");
+        lockstep.execute("ALTER SINK ahead SET (topic = aside)");
+        try (SinkConsumer other = new SinkConsumer(broker, "aside", 1, _ -> {})) {
+            other.applyUntil(() -> other.countSnapshots() == 1);
+        }
+        sendRecord("ahead", null, "{}");
+
+        lockstep.execute("ALTER SINK ahead SET (topic = ahead)");
+
+        waitForSecondSnapshot("ahead");
+    }
+
+    @Test
+    void failsAtAnOversizedRowBetweenOthers() throws Exception {
+        startSink("middle");
+        byte[] bytes = new byte[1_200_000];
+        new Random(1).nextBytes(bytes);
+
+        lockstep.execute(
+                "INSERT INTO middle_rows SELECT id, CASE id WHEN 500 THEN '%s' END FROM generate_series(2, 1000) AS id"
+                        .formatted(HexFormat.of().formatHex(bytes)));
+
+        waitForError("middle", "max message size");
+        waitForState("middle", "failed");
+        lockstep.execute("DROP SINK middle");
+    }
+
+    private static void waitForSecondSnapshot(String name) throws Exception {
         List<String> values = new ArrayList<>();
         try (var consumer = broker.createConsumer()) {
-            consumer.assign(List.of(new TopicPartition("replaced.progress", 0)));
+            consumer.assign(List.of(new TopicPartition(name + ".progress", 0)));
             waitUntil(() -> {
                 consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
                 assertThat(values)
@@ -153,7 +192,7 @@ final class KafkaSinkIT extends KafkaFixture {
                         .hasSize(2);
             });
         }
-        lockstep.execute("DROP SINK replaced");
+        lockstep.execute("DROP SINK " + name);
     }
 
     @Test

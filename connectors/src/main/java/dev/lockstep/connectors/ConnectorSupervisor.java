@@ -160,7 +160,8 @@ public final class ConnectorSupervisor {
                             message,
                             initialStatus.currentAsOf()));
         } else if (isHeld) {
-            ConnectorTask task = tasksById.computeIfAbsent(connector.id(), _ -> startTask(connector, initialStatus));
+            ConnectorTask task =
+                    tasksById.computeIfAbsent(connector.id(), _ -> startTask(connector, initialStatus, previousTask));
             statusTable.addStatus(connector, leases.timestamp(), task.getStatus());
         } else if (leaseExpiry.isExpired(connector.id())) {
             statusTable.addStatus(connector, leases.timestamp(), initialStatus);
@@ -186,8 +187,12 @@ public final class ConnectorSupervisor {
                         previousOptions.get(name), connector.options().get(name)));
     }
 
-    private ConnectorTask startTask(CatalogConnector definition, ConnectorContext.Status initialStatus) {
+    private ConnectorTask startTask(
+            CatalogConnector definition, ConnectorContext.Status initialStatus, @Nullable ConnectorTask previousTask) {
         ConnectorContext context = new ConnectorContext(cluster, definition, initialStatus);
+        if (previousTask != null) {
+            context.succeedTask(previousTask);
+        }
         Connector connector;
         if (definition.direction() == CatalogConnector.Direction.SINK) {
             connector = new Sink(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Suppliers;
+import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.gateway.Gateway;
@@ -12,6 +13,8 @@ import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.server.GatewayOptions;
 import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.ConnectorActivation;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.NodeRole;
@@ -140,6 +143,19 @@ public final class ConnectorCluster {
 
     public Catalog getCatalog() {
         return access.fetchCatalog();
+    }
+
+    /** Returns the context that connector would have after the promotion of a standby. */
+    public ConnectorContext createPromotedContext(CatalogConnector connector) {
+        Catalog marked = getCatalog()
+                .buildNextVersion()
+                .putConnector(ConnectorActivation.PROMOTE.markConnector(connector))
+                .build();
+        return new ConnectorContext(
+                access,
+                ConnectorActivation.resolveMarks(marked, 7, System.currentTimeMillis())
+                        .findConnector(connector.name()),
+                new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0));
     }
 
     public MeterRegistry getMetrics() {

@@ -11,7 +11,7 @@ final class NewSourceTest {
     /** The replacement prepares a plan, whose catalog reserves the source's id before the transaction commits. */
     @Test
     void hidesItsTableBesideAReplacedView() throws Exception {
-        ConnectorCluster cluster = ConnectorCluster.getShared();
+        ConnectorCluster cluster = new ConnectorCluster();
         cluster.execute("CREATE MATERIALIZED VIEW early_total AS SELECT 3::bigint AS total");
         cluster.execute("""
                 BEGIN;

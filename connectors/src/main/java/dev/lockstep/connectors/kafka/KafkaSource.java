@@ -92,12 +92,14 @@ public final class KafkaSource implements Connector {
                 ? new RecordApplier(context, writer, state, format)
                 : new TransactionAssembler(context, writer, state, format, TransactionAssembler.Limits.DEFAULT);
         Map<String, Object> settings = KafkaSettings.createClientSettings(context, bootstrapServers);
+        AdvertisedHosts hosts = new AdvertisedHosts(context);
+        hosts.checkCluster(settings);
         try (Admin admin = Admin.create(settings);
                 BrokerClient metadataClient = new BrokerClient(settings);
                 BrokerClient fetchClient = new BrokerClient(settings)) {
             TopicReader reader = new TopicReader(
                     context,
-                    new TopicMetadata(admin, topics),
+                    new TopicMetadata(admin, topics, hosts),
                     fetchClient,
                     () -> new BrokerClient(settings),
                     writer,

@@ -22,7 +22,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Blocking requests about the topics of a source. */
-record TopicMetadata(Admin admin, List<String> topics) {
+record TopicMetadata(Admin admin, List<String> topics, AdvertisedHosts hosts) {
     /**
      * One broker's view of the topics.
      *
@@ -75,6 +75,7 @@ record TopicMetadata(Admin admin, List<String> topics) {
                 if (info.leader() == null || info.leader().isEmpty()) {
                     throw ConnectorException.createTransient("partition=%s has no leader", partition);
                 }
+                hosts.checkBrokers(info.replicas());
                 leaders.put(partition, info.leader());
                 info.replicas().stream()
                         .filter(replica -> !replica.isEmpty()

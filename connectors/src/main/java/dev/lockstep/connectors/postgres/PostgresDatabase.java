@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.Hosts;
 import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -36,9 +37,12 @@ public record PostgresDatabase(ConnectorContext context) {
         return formatInstanceName(context.getOption("instance_id"));
     }
 
-    /** Returns the incarnation of the cluster in which the connector was created or last resumed. */
+    /** Returns the incarnation of the cluster in which the connector was created or last resumed. A promoted tombstone keeps that of its slots. */
     public long getIncarnationId() {
-        return context.getDefinition().getIncarnationId();
+        CatalogConnector connector = context.getDefinition();
+        return connector.isTombstone()
+                ? connector.getPredecessors().keySet().stream().findFirst().orElse(connector.getIncarnationId())
+                : connector.getIncarnationId();
     }
 
     /**
@@ -46,7 +50,10 @@ public record PostgresDatabase(ConnectorContext context) {
      * of a slot's name for the generation.
      */
     public String getInstanceName() {
-        long incarnationId = getIncarnationId();
+        return getInstanceName(getIncarnationId());
+    }
+
+    public String getInstanceName(long incarnationId) {
         return incarnationId == 0 || !context.getDefinition().isMirror()
                 ? getInstancePrefix()
                 : getInstancePrefix() + "i"

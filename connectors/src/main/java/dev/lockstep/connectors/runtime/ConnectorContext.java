@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Longs;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.CatalogConnector.Request;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,11 +55,32 @@ public final class ConnectorContext {
     private final CatalogConnector definition;
     private volatile Status status;
     private volatile String lastPassword = "";
+    private long resumeMillis;
+
+    /** The latest RESUME of another cluster that has paused this sink. */
+    private volatile long ownerResumeMillis;
 
     public ConnectorContext(GatewayAccess cluster, CatalogConnector definition, Status initialStatus) {
         this.status = initialStatus;
         this.cluster = cluster;
         this.definition = definition;
+        resumeMillis = definition.getResumeMillis();
+    }
+
+    /** Continues the context of an earlier revision. A RESUME since then follows the one that had paused the sink, whatever the clocks say. */
+    public void succeedTask(ConnectorTask task) {
+        ConnectorContext previous = task.getContext();
+        boolean isResumed = definition.getRevision(Request.RESUME) > previous.definition.getRevision(Request.RESUME);
+        resumeMillis = Longs.max(resumeMillis, previous.resumeMillis, isResumed ? previous.ownerResumeMillis + 1 : 0);
+    }
+
+    /** Returns the time of the last RESUME, which orders the claims to a sink's target. */
+    public long getResumeMillis() {
+        return resumeMillis;
+    }
+
+    public void reportOwnerResume(long timeMillis) {
+        ownerResumeMillis = timeMillis;
     }
 
     public GatewayAccess getCluster() {

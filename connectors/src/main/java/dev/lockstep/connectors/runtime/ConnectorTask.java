@@ -54,6 +54,10 @@ public final class ConnectorTask {
         return task;
     }
 
+    ConnectorContext getContext() {
+        return context;
+    }
+
     public CatalogConnector getDefinition() {
         return context.getDefinition();
     }

@@ -29,9 +29,15 @@ public final class Sink implements Connector {
     /** The failures after which a feed cannot resume from its cursor. */
     private static final Set<ErrorCode> SNAPSHOT_CAUSES = Set.of(ErrorCode.CURSOR_EXPIRED, ErrorCode.LIMIT_EXCEEDED);
 
+    /** The SQLSTATEs with which a target refuses a row: data exceptions, violated constraints and exceeded limits. */
+    private static final String REFUSAL_SQL_STATES = "(22|23|54)...";
+
     private final ConnectorContext context;
     private final GatewayAccess cluster;
     private final SinkTarget.Factory targetFactory;
+
+    /** Whether the target has refused a row since the last commit. Only a later timestamp, which the backlog ends with, may lack that row. */
+    private boolean hasRefusedRow;
 
     public Sink(ConnectorContext context, SinkTarget.Factory targetFactory) {
         this.context = context;
@@ -60,6 +66,9 @@ public final class Sink implements Connector {
             try (FeedQueue feed = new FeedQueue(cluster.gateway().getFeeds(), request);
                     SnapshotSpool spool = new SnapshotSpool()) {
                 copyEvents(feed, spool, target, views);
+            } catch (SQLException failure) {
+                hasRefusedRow |= String.valueOf(failure.getSQLState()).matches(REFUSAL_SQL_STATES);
+                throw failure;
             } catch (LockstepException failure) {
                 if (target.getCursor() == null || !SNAPSHOT_CAUSES.contains(failure.getCode())) {
                     throw failure;
@@ -75,10 +84,12 @@ public final class Sink implements Connector {
             throws IOException, SQLException, InterruptedException {
         IntervalTimer commitTimer = new IntervalTimer(IDLE_COMMIT_INTERVAL);
         IntervalTimer holdTimer = new IntervalTimer(HOLD_INTERVAL);
+        long minCommitTimestamp = hasRefusedRow ? cluster.gateway().getPublishedTimestamp() : 0;
         while (true) {
             List<FeedEvent> events = feed.takeEvents(IDLE_COMMIT_INTERVAL);
             FeedEvent lastConsistent = events.stream()
-                    .filter(event -> event.isComplete() && event.errors().isEmpty())
+                    .filter(event ->
+                            event.isComplete() && event.errors().isEmpty() && event.timestamp() >= minCommitTimestamp)
                     .reduce((_, later) -> later)
                     .orElse(null);
             for (FeedEvent event : events) {
@@ -88,6 +99,7 @@ public final class Sink implements Connector {
                     // The cached catalog may not show yet that the sink was dropped.
                     context.checkActive(cluster.fetchCatalog());
                     target.commitChanges(event.getCursor());
+                    hasRefusedRow = false;
                     context.reportPosition(Long.toString(event.timestamp()));
                     context.reportCurrentAsOf(event.timestamp());
                 }

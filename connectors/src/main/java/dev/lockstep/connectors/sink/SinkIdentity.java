@@ -35,7 +35,7 @@ public record SinkIdentity(
                 0,
                 0,
                 sink.getIncarnationId(),
-                sink.getResumeMillis());
+                context.getResumeMillis());
     }
 
     /** Release 0.1.0 stored only the instance id, and later builds the first 4 parts, those and a whole epoch id, or the first 6. */

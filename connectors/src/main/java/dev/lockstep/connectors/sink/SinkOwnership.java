@@ -7,13 +7,14 @@ import dev.lockstep.core.Cursor;
 import dev.lockstep.sequencer.ClusterHistory;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a sink may take a target, and from which cursor it continues. It takes the target of an earlier sink of the same
  * cluster and name, without the cursor. It takes that of a discarded history or a copy of the cluster only after a RESUME that is
- * later than its owner's, so each RESUME moves a target at most once.
+ * later than its owner's, so each RESUME moves a target at most once. A promotion takes only the target of its old primary.
  */
 public final class SinkOwnership {
     private final ConnectorContext context;
@@ -43,7 +44,8 @@ public final class SinkOwnership {
                         "%s belongs to another sink: \"%s\" with instance_id=%s; if that no longer exists, %s",
                         claim.targetName(), claim.sinkName(), owner.formatText(), releaseAdvice);
             }
-            if (isForeign && context.getDefinition().getResumeMillis() <= owner.resumeMillis()) {
+            if (isForeign && !wasResumedAfter(owner)) {
+                context.reportOwnerResume(owner.resumeMillis());
                 throw new ConnectorPausedException(
                         context.getDefinition(),
                         claim.targetName()
@@ -72,6 +74,14 @@ public final class SinkOwnership {
                 ? identity.withPendingSnapshot(
                         getHistory().createCursor(Long.MAX_VALUE).lineageId())
                 : identity.withContentAndLineage(contentHash, cursor.lineageId());
+    }
+
+    private boolean wasResumedAfter(SinkIdentity owner) {
+        Map<Long, Long> promotionTimes = context.getDefinition().getPredecessors();
+        long resumeMillis = promotionTimes.isEmpty()
+                ? context.getResumeMillis()
+                : promotionTimes.getOrDefault(owner.incarnationId(), 0L);
+        return resumeMillis > owner.resumeMillis();
     }
 
     private ClusterHistory getHistory() {

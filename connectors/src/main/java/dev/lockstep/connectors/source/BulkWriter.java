@@ -107,9 +107,9 @@ public record BulkWriter(GatewayAccess cluster, SourceWriter writer) {
                 }
             }
         }
-        return IntStream.range(0, columns.size())
+        return table.listVisibleColumns().stream()
                 .filter(column -> samples.get(column).size() >= SAMPLES_PER_RANGE)
-                .mapToObj(column -> listQuantiles(columns.get(column), samples.get(column)))
+                .map(column -> listQuantiles(columns.get(column), samples.get(column)))
                 .max(Comparator.comparingInt(List::size))
                 .orElse(List.of());
     }

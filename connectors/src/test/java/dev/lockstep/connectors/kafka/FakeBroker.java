@@ -92,6 +92,7 @@ final class FakeBroker implements AutoCloseable {
     private final Map<String, Map<Integer, Long>> groupOffsets = new ConcurrentHashMap<>();
     private volatile Duration responseDelay = Duration.ZERO;
     private volatile State state = new State(List.of(this), 0, List.of());
+    private volatile String advertisedHost = "127.0.0.1";
     private volatile Duration fetchDelay = Duration.ZERO;
 
     FakeBroker() throws IOException {
@@ -111,6 +112,11 @@ final class FakeBroker implements AutoCloseable {
 
     int getConnectionCount() {
         return connectionCount.get();
+    }
+
+    /** host must resolve to the loopback address. */
+    void setAdvertisedHost(String host) {
+        advertisedHost = host;
     }
 
     void setFetchDelay(Duration delay) {
@@ -226,14 +232,14 @@ final class FakeBroker implements AutoCloseable {
                         .setTopics(List.of(topic))));
     }
 
-    private static ApiMessage describeTopic(State state) {
+    private ApiMessage describeTopic(State state) {
         List<Integer> ids = state.replicas.stream().map(FakeBroker::getPort).toList();
         MetadataResponseData response =
                 new MetadataResponseData().setClusterId("cluster").setControllerId(ids.getFirst());
         ids.forEach(id -> response.brokers()
                 .add(new MetadataResponseData.MetadataResponseBroker()
                         .setNodeId(id)
-                        .setHost("127.0.0.1")
+                        .setHost(advertisedHost)
                         .setPort(id)));
         response.topics()
                 .add(new MetadataResponseData.MetadataResponseTopic()

@@ -7,10 +7,12 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 
 /**
@@ -50,6 +52,12 @@ public record CatalogConnector(
 
     /** The wall time of the last RESUME, in milliseconds. It orders the claims of a cluster's copies to a sink's tables. */
     public static final String RESUME_MILLIS = "resume_millis";
+
+    /**
+     * The incarnations from which promotions have taken the connector since its last RESUME, oldest first, each with the promotion's
+     * {@link #RESUME_MILLIS}, as {@code id:millis,...}.
+     */
+    public static final String PREDECESSORS = "predecessors";
 
     /** The offsets that the last ACCEPT GAP has named, as {@code partition:offset,...}. */
     public static final String ACCEPTED_OFFSETS = "accepted_offsets";
@@ -117,6 +125,7 @@ public record CatalogConnector(
         Map<String, String> newOptions = new TreeMap<>(options);
         newOptions.put(DROPPED_SOURCE_ID, Integer.toString(id));
         newOptions.put(DROPPED_SOURCE_NAME, name);
+        newOptions.remove(PREDECESSORS);
         return new CatalogConnector(
                 catalog.getNextId(), tombstoneName, direction, system, List.of(), Map.copyOf(newOptions));
     }
@@ -162,6 +171,16 @@ public record CatalogConnector(
     /** Returns the value of {@link #RESUME_MILLIS}, or 0. */
     public long getResumeMillis() {
         return Long.parseLong(options.getOrDefault(RESUME_MILLIS, "0"));
+    }
+
+    /** Returns the times in {@link #PREDECESSORS} by incarnation id, in their order. */
+    public SequencedMap<Long, Long> getPredecessors() {
+        SequencedMap<Long, Long> timesById = new LinkedHashMap<>();
+        for (String item : getListOption(PREDECESSORS)) {
+            List<String> parts = Splitter.on(':').splitToList(item);
+            timesById.put(Long.valueOf(parts.get(0)), Long.valueOf(parts.get(1)));
+        }
+        return timesById;
     }
 
     /** Returns the value of {@link #RETENTION_REVISION}, or 0. */

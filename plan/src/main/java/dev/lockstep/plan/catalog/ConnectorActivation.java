@@ -1,6 +1,8 @@
 package dev.lockstep.plan.catalog;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
+import java.util.SequencedMap;
 
 /**
  * A statement that lets a connector run in the cluster's current incarnation. The binder knows neither that nor the time, so it marks
@@ -8,7 +10,9 @@ import com.google.common.collect.Maps;
  */
 public enum ConnectorActivation {
     CREATE,
-    RESUME;
+    RESUME,
+    /** Resumes a connector only as the successor of the old primary's. */
+    PROMOTE;
 
     private static final String OPTION_NAME = "activation";
 
@@ -39,6 +43,16 @@ public enum ConnectorActivation {
             return activated;
         }
         long resumeMillis = Math.max(wallMillis, connector.getResumeMillis() + 1);
-        return activated.withOption(CatalogConnector.RESUME_MILLIS, Long.toString(resumeMillis));
+        SequencedMap<Long, Long> predecessors = connector.getPredecessors();
+        if (this == PROMOTE) {
+            predecessors.put(connector.getIncarnationId(), resumeMillis);
+        } else if (!connector.isTombstone()) {
+            predecessors.clear();
+        }
+        return activated
+                .withOption(CatalogConnector.RESUME_MILLIS, Long.toString(resumeMillis))
+                .withOption(
+                        CatalogConnector.PREDECESSORS,
+                        Joiner.on(',').withKeyValueSeparator(':').join(predecessors));
     }
 }

@@ -34,6 +34,7 @@ final class ConnectorOptions {
                             CatalogConnector.ENCRYPTED_PASSWORD,
                             CatalogConnector.INCARNATION_ID,
                             CatalogConnector.RESUME_MILLIS,
+                            CatalogConnector.PREDECESSORS,
                             CatalogConnector.ACCEPTED_OFFSETS,
                             CatalogConnector.STARTS_HIDDEN,
                             CatalogConnector.DROPPED_SOURCE_ID,

@@ -2,6 +2,7 @@ package dev.lockstep.connectors.kafka.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.collect.Iterators;
 import dev.lockstep.connectors.sink.ChangeBuffer;
@@ -126,6 +127,17 @@ final class RecordBuffer implements AutoCloseable {
                     rows.getWord(column, rowIndex), format.columns.get(column).type(), SqlTimeZone.UTC, pool, text);
         }
         text.writeByte('}');
+    }
+
+    /** Returns the timestamp in the value of a data record, or 0 if no sink has written it. */
+    static long parseTimestamp(byte @Nullable [] value) {
+        try {
+            return value == null
+                    ? 0
+                    : new JsonMapper().readTree(value).path("timestamp").asLong();
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     private void completeTimestamp() throws IOException, SQLException {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -60,17 +61,30 @@ final class SinkTopics implements AutoCloseable {
         return createTopic(dataTopic, Optional.empty());
     }
 
-    /** Returns whether each partition of the data topic has reached its element of endOffsets. */
-    boolean hasOffsets(long[] endOffsets) {
+    /**
+     * Returns whether the data topic has exactly the records that a progress record describes. Either topic may have lost its newest ones.
+     *
+     * @param endOffsets by partition, with 0 for one that has had no record since the last snapshot began
+     */
+    boolean endsAtOffsets(long[] endOffsets, long timestamp) {
         List<TopicPartition> partitions = IntStream.range(0, endOffsets.length)
                 .mapToObj(index -> new TopicPartition(dataTopic, index))
                 .toList();
-        return KafkaFutures.awaitResult(admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()))
-                        .all())
-                .entrySet()
-                .stream()
-                .allMatch(entry ->
-                        entry.getValue().offset() >= endOffsets[entry.getKey().partition()]);
+        Map<TopicPartition, ListOffsetsResultInfo> latestOffsets =
+                KafkaFutures.awaitResult(admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()))
+                        .all());
+        for (TopicPartition partition : partitions) {
+            long endOffset = endOffsets[partition.partition()];
+            long latestOffset = requireNonNull(latestOffsets.get(partition)).offset();
+            // The marker of its transaction follows the last record.
+            ConsumerRecord<byte[], byte[]> later =
+                    latestOffset > endOffset + 1 ? findLastRecord(partition, endOffset, latestOffset) : null;
+            if (latestOffset < endOffset
+                    || (later != null && (endOffset > 0 || RecordBuffer.parseTimestamp(later.value()) > timestamp))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns a recent progress record. A later one may be committing. */
@@ -83,18 +97,8 @@ final class SinkTopics implements AutoCloseable {
     /** Returns the last committed progress record before endOffset, or null if there is none. */
     @Nullable
     Progress readProgressBefore(long endOffset) {
-        long firstOffset = requireNonNull(
-                consumer.beginningOffsets(List.of(progressPartition)).get(progressPartition));
-        long upperOffset = endOffset;
-        for (long offsetCount = INITIAL_OFFSET_COUNT; upperOffset > firstOffset; offsetCount *= 8) {
-            long lowerOffset = Math.max(firstOffset, upperOffset - offsetCount);
-            ConsumerRecord<byte[], byte[]> last = readLastRecord(lowerOffset, upperOffset);
-            if (last != null) {
-                return Progress.parseRecord(last);
-            }
-            upperOffset = lowerOffset;
-        }
-        return null;
+        ConsumerRecord<byte[], byte[]> last = findLastRecord(progressPartition, 0, endOffset);
+        return last == null ? null : Progress.parseRecord(last);
     }
 
     @Override
@@ -104,15 +108,35 @@ final class SinkTopics implements AutoCloseable {
         }
     }
 
-    private @Nullable ConsumerRecord<byte[], byte[]> readLastRecord(long lowerOffset, long upperOffset) {
+    /** Returns the last committed record from startOffset to before endOffset, or null if there is none. */
+    private @Nullable ConsumerRecord<byte[], byte[]> findLastRecord(
+            TopicPartition partition, long startOffset, long endOffset) {
+        consumer.assign(List.of(partition));
+        long firstOffset = Math.max(
+                startOffset,
+                requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition)));
+        long upperOffset = endOffset;
+        for (long offsetCount = INITIAL_OFFSET_COUNT; upperOffset > firstOffset; offsetCount *= 8) {
+            long lowerOffset = Math.max(firstOffset, upperOffset - offsetCount);
+            ConsumerRecord<byte[], byte[]> last = readLastRecord(partition, lowerOffset, upperOffset);
+            if (last != null) {
+                return last;
+            }
+            upperOffset = lowerOffset;
+        }
+        return null;
+    }
+
+    private @Nullable ConsumerRecord<byte[], byte[]> readLastRecord(
+            TopicPartition partition, long lowerOffset, long upperOffset) {
         ConsumerRecord<byte[], byte[]> last = null;
         IntervalTimer timer = new IntervalTimer(TIMEOUT);
-        consumer.seek(progressPartition, lowerOffset);
-        while (consumer.position(progressPartition) < upperOffset) {
+        consumer.seek(partition, lowerOffset);
+        while (consumer.position(partition) < upperOffset) {
             if (timer.restartIfElapsed()) {
                 throw ConnectorException.createTransient(
                         "partition=%s has not returned the records before offset=%d within %d s",
-                        progressPartition, upperOffset, TIMEOUT.toSeconds());
+                        partition, upperOffset, TIMEOUT.toSeconds());
             }
             for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
                 last = record.offset() < upperOffset ? record : last;

@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.kafka.sink;
 
+import dev.lockstep.connectors.kafka.AdvertisedHosts;
 import dev.lockstep.connectors.kafka.KafkaFutures;
 import dev.lockstep.connectors.kafka.KafkaSettings;
 import dev.lockstep.connectors.runtime.ConnectorContext;
@@ -46,6 +47,7 @@ public final class TopicWriter implements SinkTarget {
     private final SinkOwnership ownership;
     private final RecordBuffer buffer;
     private final KafkaProducer<byte[], byte[]> producer;
+    private final TopicMonitor monitor;
     private @Nullable Progress lastProgress;
     private @Nullable Cursor cursor;
     /** By partition, the offset after the last committed data record, or 0. */
@@ -78,12 +80,14 @@ public final class TopicWriter implements SinkTarget {
         settings.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
         settings.put(ProducerConfig.SEND_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
         producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        monitor = new TopicMonitor(clientSettings, description, new AdvertisedHosts(context));
     }
 
     public static SinkTarget openTarget(ConnectorContext context, List<CatalogView> views) throws IOException {
         String topic = context.getOption("topic");
         Map<String, Object> settings =
                 KafkaSettings.createClientSettings(context, context.getOption("bootstrap_servers"));
+        new AdvertisedHosts(context).checkCluster(settings);
         SinkOwnership ownership = new SinkOwnership(context, "delete the topic " + SinkTopics.getProgressTopic(topic));
         TopicWriter writer = null;
         try (SinkTopics topics = new SinkTopics(settings, topic)) {
@@ -120,12 +124,10 @@ public final class TopicWriter implements SinkTarget {
 
     @Override
     public void commitChanges(Cursor newCursor) throws IOException, SQLException {
+        monitor.checkTopic();
         producer.beginTransaction();
         SentOffsets sent = new SentOffsets(topic, endOffsets);
-        buffer.drainRecords((hash, key, value) -> {
-            int partition = hash % endOffsets.length;
-            sent.addRecord(partition, producer.send(new ProducerRecord<>(topic, partition, key, value)));
-        });
+        buffer.drainRecords((hash, key, value) -> sent.sendRecord(producer, hash % endOffsets.length, key, value));
         producer.flush();
         long[] startOffsets = sent.awaitStartOffsets();
         if (IntStream.range(0, endOffsets.length).anyMatch(index -> startOffsets[index] < endOffsets[index])) {
@@ -149,7 +151,8 @@ public final class TopicWriter implements SinkTarget {
     @Override
     public void close() throws IOException {
         boolean isInterrupted = Thread.interrupted();
-        try (buffer) {
+        try (buffer;
+                monitor) {
             producer.close(CLOSE_TIMEOUT);
         } finally {
             if (isInterrupted) {
@@ -173,7 +176,7 @@ public final class TopicWriter implements SinkTarget {
         Progress progress = topics.readProgressBefore(lastProgressOffset);
         lastProgress = progress;
         cursor = ownership.takeClaims(listClaims(progress, topic));
-        if (progress != null && cursor != null && hasAllRecords(progress, topics)) {
+        if (progress != null && cursor != null && describesTopic(progress, topics)) {
             endOffsets = Arrays.copyOf(progress.endOffsets(), endOffsets.length);
             producer.beginTransaction();
             commitProgress(cursor, endOffsets);
@@ -182,10 +185,10 @@ public final class TopicWriter implements SinkTarget {
         }
     }
 
-    private boolean hasAllRecords(Progress progress, SinkTopics topics) {
+    private boolean describesTopic(Progress progress, SinkTopics topics) {
         return SinkIdentity.parseText(progress.owner()).contentHash() == topicIdHash
                 && progress.endOffsets().length <= endOffsets.length
-                && topics.hasOffsets(progress.endOffsets());
+                && topics.endsAtOffsets(Arrays.copyOf(progress.endOffsets(), endOffsets.length), progress.timestamp());
     }
 
     /** Ends the open transaction. A null newCursor leaves the content's cursor, and makes the owner await a snapshot. */

@@ -5,6 +5,7 @@ import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -105,7 +106,8 @@ final class HistoryVerifier {
      * Throws if the upstream may have been restored while the tables awaited a snapshot: it has restarted, and lacks the slots that
      * were created after the last verification. Earlier releases saved no start time and created no marker slot.
      */
-    static void checkNotRestored(SourceWriter writer, ReplicationSlots slots, long startTime) throws SQLException {
+    static void checkNotRestored(SourceWriter writer, List<ReplicationSlots> slotSets, long startTime)
+            throws SQLException {
         Long verifiedStartTime = writer.getPosition(Positions.VERIFIED_START_TIME);
         if (verifiedStartTime == null) {
             throw DivergenceException.createGap(
@@ -113,13 +115,35 @@ final class HistoryVerifier {
                     Positions.VERIFIED_START_TIME);
         }
         long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
+        List<Long> generations = new ArrayList<>();
+        for (ReplicationSlots slots : slotSets) {
+            generations.addAll(slots.listGenerations());
+        }
         if (verifiedStartTime != startTime
                 && Collections.disjoint(
-                        slots.listGenerations(),
-                        List.of(generation, Positions.getValue(writer, Positions.MARKER_GENERATION)))) {
+                        generations, List.of(generation, Positions.getValue(writer, Positions.MARKER_GENERATION)))) {
             throw DivergenceException.createGap(
                     "the upstream was restored or has failed over: it has restarted without replication slot \"%s\"",
-                    slots.getSlotName(generation));
+                    slotSets.getFirst().getSlotName(generation));
+        }
+    }
+
+    /**
+     * Throws unless the slot through which another incarnation has applied the transactions shows that the upstream still has the last
+     * one. A restore removes that slot, or takes it back to before the fork. The slot stays where it is.
+     */
+    static void checkForeignSlot(SourceWriter writer, ReplicationSlots slots, String publicationName)
+            throws SQLException {
+        long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
+        long confirmedLsn = slots.findConfirmedLsn(generation)
+                .orElseThrow(() -> DivergenceException.createGap(
+                        "the upstream may have been restored or have failed over: it lacks the earlier replication slot \"%s\"",
+                        slots.getSlotName(generation)));
+        if (confirmedLsn < Positions.getValue(writer, Positions.LAST_COMMIT_LSN)) {
+            long savedLsn = Positions.getValue(writer, Positions.LSN);
+            new HistoryVerifier(
+                            writer, slots.fetchConfirmedLsn(generation, savedLsn), Probe.fetchProbe(slots.connection()))
+                    .verifyFromSlot(slots, generation, publicationName);
         }
     }
 

@@ -48,6 +48,11 @@ record InitialSnapshot(
     private static final String CURRENT_TABLES_QUERY = """
             SELECT ?::text::regclass::oid UNION SELECT relid::oid FROM pg_partition_tree(?::oid)""";
 
+    /** Finds the partitions with rows that the snapshot's catalog lacks. Every snapshot sees the rows of their COPY FREEZE. */
+    private static final String LATER_PARTITIONS_QUERY = """
+            SELECT FROM pg_partition_tree(?::oid)
+            WHERE pg_relation_size(relid) > 0 AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relid)""";
+
     /** Lists the relations of a name, in any schema, that the transaction has read. */
     private static final String LOCKED_TABLES_QUERY = """
             SELECT relation FROM pg_locks WHERE CASE WHEN pid = pg_backend_pid()
@@ -161,6 +166,18 @@ record InitialSnapshot(
         return Positions.getValue(writer, Positions.LSN) != 0 && !state.isSnapshotRequested();
     }
 
+    /** The slot of another incarnation has the evidence until this one has announced a snapshot. */
+    private void checkNotRestored(ReplicationSlots slots, long startTime) throws SQLException {
+        ReplicationSlots formerSlots = new ReplicationSlots(
+                connection, database.getInstanceName(Positions.getValue(writer, Positions.INCARNATION_ID)));
+        if (hasForeignSlot() && writer.getPosition(Positions.VERIFIED_START_TIME) == null) {
+            HistoryVerifier.checkForeignSlot(
+                    writer, formerSlots, Positions.findPublication(writer).orElse(publication.getName()));
+        } else {
+            HistoryVerifier.checkNotRestored(writer, List.of(slots, formerSlots), startTime);
+        }
+    }
+
     /** Creates a slot, starts a transaction at its snapshot, and returns its first LSN. */
     private long importSnapshot(ReplicationSlots slots) throws SQLException {
         try (Connection replication = database.connectForReplication()) {
@@ -171,11 +188,9 @@ record InitialSnapshot(
                 HistoryVerifier.checkIdentity(writer, systemIdentifier);
                 HistoryVerifier.checkDatabase(writer, databaseOid, HistoryVerifier.fetchDatabaseXid(connection));
                 HistoryVerifier.checkLogEnd(Positions.getValue(writer, Positions.LSN), Probe.fetchProbe(connection));
-                if (!hasForeignSlot()) {
-                    HistoryVerifier.checkNotRestored(writer, slots, startTime);
-                }
+                checkNotRestored(slots, startTime);
             }
-            if (writer.getPosition(Positions.VERIFIED_START_TIME) != null) {
+            if (isAutomatic() || writer.getPosition(Positions.VERIFIED_START_TIME) != null) {
                 writer.putPosition(Positions.VERIFIED_START_TIME, startTime);
             }
             // The new slot waits for all open transactions, and does not survive a restart until then.
@@ -223,7 +238,12 @@ record InitialSnapshot(
                 throw DivergenceException.createUnreported(
                         source.name(), "was rewritten before the snapshot could lock it");
             }
-            String[] columnNames = TableMapping.listColumnNames(mapping.table()).toArray(String[]::new);
+            if (!queryRows(connection, LATER_PARTITIONS_QUERY, _ -> true, source.oid())
+                    .isEmpty()) {
+                throw DivergenceException.createUnreported(
+                        source.name(), "got a partition with rows before the snapshot could lock it");
+            }
+            String[] columnNames = TableMapping.listCopiedNames(mapping.table()).toArray(String[]::new);
             if (!queryRows(connection, RENAMED_COLUMNS_QUERY, _ -> true, source.oid(), columnNames)
                     .isEmpty()) {
                 throw DivergenceException.createUnreported(
@@ -241,11 +261,10 @@ record InitialSnapshot(
     private void copyRows(TableMapping mapping, TableWriter target) throws SQLException {
         StringJoiner columns = new StringJoiner(", ");
         List<String> unboundedValues = new ArrayList<>();
-        List<SourceType> types = mapping.listBaseTypes();
-        for (int index = 0; index < types.size(); index++) {
+        for (int index : mapping.table().listVisibleColumns()) {
             String value =
                     SqlText.quoteIdentifier(mapping.table().columns().get(index).name());
-            if (types.get(index).isUnbounded()) {
+            if (mapping.getBaseType(index).isUnbounded()) {
                 // Unlike a cast, concat gives the text format of every type. IS NULL also holds for a row of NULLs.
                 value = "CASE num_nulls(%1$s) WHEN 0 THEN left(concat(%1$s), %2$d) END"
                         .formatted(value, TableWriter.MAX_VALUE_BYTES + 1);

@@ -9,12 +9,15 @@ import java.util.Collection;
 
 /** Decides whether new partitions may have brought rows that the stream does not report. */
 record PartitionVerifier(Connection connection) {
-    /** ATTACH PARTITION updates the catalog rows of all columns, but never that of {@code ctid}. */
+    /**
+     * ATTACH PARTITION updates the catalog rows of all columns, but never that of {@code ctid}. A row's cmin and cmax share one field,
+     * which every later updater overwrites, also one that aborts.
+     */
     private static final String CREATED_AS_PARTITION_QUERY = """
             SELECT EXISTS (
                 SELECT FROM pg_attribute a JOIN pg_attribute original USING (attrelid)
                 WHERE attrelid = ?::oid AND original.attname = 'ctid' AND a.attnum > 0 AND NOT a.attislocal
-                    AND a.xmin = original.xmin AND a.cmin = original.cmin)""";
+                    AND a.xmin = original.xmin AND a.cmin = original.cmin AND a.xmax = 0 AND original.xmax = 0)""";
 
     /** Returns true if each of partitions has its first file, and is empty or was created as a partition. */
     boolean wereAddedEmpty(Collection<Partition> partitions) throws SQLException {

@@ -64,18 +64,16 @@ final class Publication {
     private final Connection connection;
     private final String name;
     private final String schema;
-    private final List<TableDefinition> tables;
+    private final List<CatalogTable> tables;
     private final String columnsJson;
 
     Publication(ConnectorContext context, Connection connection) throws SQLException {
         this.connection = connection;
         name = context.getOption("publication");
         schema = context.getOption("schema");
-        tables = context.getRelations(CatalogTable.class).stream()
-                .map(CatalogTable::definition)
-                .toList();
-        columnsJson = JSON.valueToTree(
-                        tables.stream().collect(Collectors.toMap(TableDefinition::name, TableMapping::listColumnNames)))
+        tables = context.getRelations(CatalogTable.class);
+        columnsJson = JSON.valueToTree(getTables().stream()
+                        .collect(Collectors.toMap(TableDefinition::name, TableMapping::listCopiedNames)))
                 .toString();
         // A snapshot may take hours. The query of the tables runs for each batch, so it is planned once, with indexes.
         queryRows(connection, """
@@ -90,7 +88,7 @@ final class Publication {
     }
 
     List<TableDefinition> getTables() {
-        return tables;
+        return Lists.transform(tables, CatalogTable::definition);
     }
 
     /** Reads the catalog, unless no transaction has ended since previous. */
@@ -125,7 +123,8 @@ final class Publication {
         Map<String, SourceTable> sources =
                 Maps.uniqueIndex(Lists.transform(descriptions, Publication::parseTable), SourceTable::name);
         List<TableMapping> mappings = new ArrayList<>();
-        for (TableDefinition table : tables) {
+        for (CatalogTable catalogTable : tables) {
+            TableDefinition table = catalogTable.definition();
             SourceTable source = sources.get(table.name());
             if (source != null) {
                 checkSupported(source);
@@ -134,7 +133,7 @@ final class Publication {
                     connection,
                     WITHHELD_COLUMNS_QUERY,
                     row -> row.getString(1),
-                    TableMapping.listColumnNames(table).toArray(String[]::new),
+                    TableMapping.listCopiedNames(table).toArray(String[]::new),
                     name,
                     schema,
                     table.name());
@@ -144,7 +143,7 @@ final class Publication {
                         "is not published: publication \"%s\" must exist and publish every insert, update, delete and truncate of \"%s\".\"%s\""
                                 .formatted(name, schema, table.name()));
             }
-            mappings.add(new TableMapping(table, source));
+            mappings.add(new TableMapping(table, catalogTable.defaults(), source));
             if (!withheld.getFirst().isEmpty()) {
                 throw DivergenceException.createUnreported(
                         table.name(),

@@ -50,6 +50,17 @@ record ReplicationSlots(Connection connection, String instanceName) {
         return confirmedLsns.getFirst();
     }
 
+    /** Returns the confirmed LSN of a logical slot, also of an invalidated one. */
+    Optional<Long> findConfirmedLsn(long generation) throws SQLException {
+        return queryRows(
+                        connection,
+                        "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = ? AND confirmed_flush_lsn IS NOT NULL",
+                        row -> row.getLong(1),
+                        getSlotName(generation))
+                .stream()
+                .findFirst();
+    }
+
     /** Returns the OID of the database of a logical slot that exists. */
     long fetchDatabaseOid(long generation) throws SQLException {
         return queryRows(

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,9 +59,8 @@ record SignatureVerifier(TableMapping mapping, Map<String, Long> verifiedValues)
     private void checkBindings() {
         Long bindingsHash = getVerifiedValue(TableValue.BINDINGS);
         if (bindingsHash == null) {
-            List<SourceType> types = mapping.listBaseTypes();
-            if (IntStream.range(0, types.size())
-                    .anyMatch(index -> types.get(index)
+            if (mapping.table().listVisibleColumns().stream()
+                    .anyMatch(index -> mapping.getBaseType(index)
                             .needsCast(mapping.table().columns().get(index).type()))) {
                 throw createFailure("has char(n) or real values that release 0.1.0 has copied incorrectly");
             }

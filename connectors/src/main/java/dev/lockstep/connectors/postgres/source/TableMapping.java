@@ -3,20 +3,26 @@ package dev.lockstep.connectors.postgres.source;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** A table and the source table whose columns it copies by name. The source table may have more. */
-record TableMapping(TableDefinition table, SourceTable source) {
+/**
+ * A table and the source table whose columns it copies by name. The source table may have more.
+ *
+ * @param defaults those of the table's columns, which only the dropped ones get
+ */
+record TableMapping(TableDefinition table, List<Expression> defaults, SourceTable source) {
     /** Throws unless the source has every column, with a convertible type, and identifies rows by the table's key. */
     TableMapping {
         List<String> keyNames = listKeyNames(table);
         if (table.hasPrimaryKey() && source.keyColumnCount() > keyNames.size()) {
             throw createSchemaError(table, "has more key columns than the table in Lockstep");
         }
-        for (Column column : table.columns()) {
+        for (int index : table.listVisibleColumns()) {
+            Column column = table.columns().get(index);
             SourceColumn sourceColumn = findColumn(source.columns(), column.name())
                     .orElseThrow(
                             () -> createSchemaError(table, "has no published column \"%s\"".formatted(column.name())));
@@ -36,6 +42,14 @@ record TableMapping(TableDefinition table, SourceTable source) {
                 "incompatible schema: source table \"%s\" %s".formatted(table.name(), problem), false);
     }
 
+    /** Omits the dropped columns. */
+    static List<String> listCopiedNames(TableDefinition table) {
+        return table.listVisibleColumns().stream()
+                .map(listColumnNames(table)::get)
+                .toList();
+    }
+
+    /** Returns the names by column index. */
     static List<String> listColumnNames(TableDefinition table) {
         return table.columns().stream().map(Column::name).toList();
     }
@@ -44,16 +58,16 @@ record TableMapping(TableDefinition table, SourceTable source) {
         return table.primaryKey().stream().map(listColumnNames(table)::get).toList();
     }
 
-    /** Returns the source's base type of each of the table's columns. */
-    List<SourceType> listBaseTypes() {
-        return listColumnNames(table).stream()
-                .map(name -> findColumn(source.columns(), name).orElseThrow().baseType())
-                .toList();
+    /** Returns the source's base type of a column that is not dropped. */
+    SourceType getBaseType(int columnIndex) {
+        return findColumn(source.columns(), table.columns().get(columnIndex).name())
+                .orElseThrow()
+                .baseType();
     }
 
     /** Returns a hash of the types that the copied columns have among sourceColumns. */
     long computeFingerprint(List<SourceColumn> sourceColumns) {
-        return Positions.hashText(listColumnNames(table).stream()
+        return Positions.hashText(listCopiedNames(table).stream()
                 .map(name -> findColumn(sourceColumns, name)
                         .map(column -> column.type().describeRepresentation())
                         .orElse(""))
@@ -80,7 +94,7 @@ record TableMapping(TableDefinition table, SourceTable source) {
         loggedNames.retainAll(currentNames);
         currentNames.retainAll(loggedNames);
         return computeFingerprint(relation.columns()) == computeFingerprint(source.columns())
-                && listColumnNames(table).stream()
+                && listCopiedNames(table).stream()
                         .allMatch(name -> loggedNames.indexOf(name) == currentNames.indexOf(name));
     }
 

@@ -9,11 +9,15 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.text.TextOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +34,11 @@ final class TableWriter {
     private final TableDefinition table;
     private final ChangeSegmentBuilder builder;
     private final Runnable changeListener;
-    private final List<SourceType> sourceTypes;
+    /** By column index, with null for a dropped column. */
+    private final @Nullable SourceType[] sourceTypes;
+
+    private final List<Expression> defaults;
+    private final Map<Integer, Evaluator> placeholders = new HashMap<>();
     private final ValueChecker[] checkers;
     private final ChangeShape insertShape;
     private final long[] words;
@@ -42,8 +50,10 @@ final class TableWriter {
         this.table = mapping.table();
         this.builder = builder;
         this.changeListener = changeListener;
-        sourceTypes = mapping.listBaseTypes();
+        defaults = mapping.defaults();
         words = new long[table.columns().size()];
+        sourceTypes = new SourceType[words.length];
+        table.listVisibleColumns().forEach(column -> sourceTypes[column] = mapping.getBaseType(column));
         checkers = new ValueChecker[words.length];
         Arrays.setAll(checkers, column -> new ValueChecker(table, column));
         insertShape = ChangeShape.forInsert(table);
@@ -57,7 +67,11 @@ final class TableWriter {
     /** Inserts a line of COPY's text format, which it unescapes in place. */
     void insertLine(byte[] line) {
         int position = 0;
-        for (int column = 0; column < words.length; column++, position++) {
+        for (int column = 0; column < words.length; column++) {
+            if (sourceTypes[column] == null) {
+                words[column] = parseValue(column, null, 0, 0);
+                continue;
+            }
             int start = position;
             int end = position;
             boolean isNull = line[start] == '\\' && line[start + 1] == 'N';
@@ -65,6 +79,7 @@ final class TableWriter {
                 line[end++] = line[position] == '\\' ? unescapeByte(line[++position]) : line[position];
             }
             words[column] = parseValue(column, isNull ? null : line, start, end - start);
+            position++;
         }
         addChange(insertShape);
     }
@@ -144,16 +159,22 @@ final class TableWriter {
         }
     }
 
-    /** A value that its column cannot hold becomes an error, except in a key, where it would identify no row. */
+    /** A value that its column cannot hold becomes an error, except in a key, where it would identify no row. A dropped column gets its placeholder. */
     private long parseValue(int columnIndex, byte @Nullable [] text, int offset, int length) {
         Column column = table.columns().get(columnIndex);
+        SourceType sourceType = sourceTypes[columnIndex];
+        if (sourceType == null) {
+            return placeholders
+                    .computeIfAbsent(columnIndex, _ -> Evaluator.create(defaults.get(columnIndex), builder.getPool()))
+                    .evaluate(words);
+        }
         if (length > MAX_VALUE_BYTES && !table.primaryKey().contains(columnIndex)) {
             return ERROR_WORD;
         }
         try {
             long word = text == null
                     ? Words.NULL
-                    : sourceTypes.get(columnIndex).parseValue(text, offset, length, column.type(), builder.getPool());
+                    : sourceType.parseValue(text, offset, length, column.type(), builder.getPool());
             checkers[columnIndex].checkWord(word, false, builder.getPool());
             return word;
         } catch (LockstepException failure) {

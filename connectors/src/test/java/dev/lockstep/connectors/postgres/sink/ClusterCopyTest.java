@@ -2,8 +2,15 @@ package dev.lockstep.connectors.postgres.sink;
 
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.connectors.runtime.ConnectorPausedException;
+import dev.lockstep.connectors.sink.SinkClaim;
+import dev.lockstep.connectors.sink.SinkIdentity;
+import dev.lockstep.connectors.sink.SinkOwnership;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +48,34 @@ final class ClusterCopyTest extends SinkFixture {
         long resumeMillis = CLUSTER.getCatalog().findConnector(expandName("$v")).getResumeMillis();
         writeAsOwner("\\1/\\2/0/0/12345/12345/" + (resumeMillis + 1));
         assertPaused();
+    }
+
+    @Test
+    void takesTheTablesOfACopyWhoseClockWasAhead() throws SQLException {
+        writeAsOwner("\\1/\\2/0/0/12345/12345/" + Long.MAX_VALUE / 2);
+        assertPaused();
+
+        CLUSTER.execute(expandName("ALTER SINK $v RESUME"));
+
+        waitForValue("1");
+    }
+
+    @Test
+    void takesOnlyTheTablesOfItsOldPrimaryAfterAPromotion() throws SQLException {
+        writeAsOwner("\\1/\\2/0/0/12345/12345/1");
+        assertPaused();
+        CatalogConnector sink = CLUSTER.getCatalog().findConnector(expandName("$v"));
+        List<SinkClaim> claims = List.of(new SinkClaim(
+                "the table",
+                sink.name(),
+                SinkIdentity.parseText(
+                        queryTarget("SELECT instance_id FROM lockstep_cursors").getFirst()),
+                0));
+
+        assertThatThrownBy(() -> new SinkOwnership(CLUSTER.createPromotedContext(sink), "").checkClaims(claims))
+                .isInstanceOf(ConnectorPausedException.class);
+        new SinkOwnership(CLUSTER.createPromotedContext(sink.withOption(CatalogConnector.INCARNATION_ID, "12345")), "")
+                .checkClaims(claims);
     }
 
     @Test

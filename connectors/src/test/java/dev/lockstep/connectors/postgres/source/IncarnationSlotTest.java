@@ -7,6 +7,7 @@ import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorTask;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -43,5 +44,61 @@ final class IncarnationSlotTest extends MirrorFixture {
         } finally {
             task.stop();
         }
+    }
+
+    /** The backup has the slot, at a position before the lost transaction. */
+    @Test
+    void keepsRowsThatTheUpstreamHasLostAfterAPromotion() throws Exception {
+        useOwnServer();
+        createTables(KEYED_TABLE);
+        createSource();
+        waitForStreaming();
+        server.saveBackup();
+        server.restart();
+        executeUpstream("INSERT INTO $t VALUES (1, 5)");
+        waitForEquality();
+        disconnectSource();
+        server.restoreBackup();
+        server.restart();
+        executeUpstream("CREATE TABLE other ()", "SELECT pg_switch_wal()", "DROP TABLE other");
+        ConnectorContext context = createPromotedContext(name);
+
+        ConnectorTask task = ConnectorTask.start(context, new PostgresSource(context), () -> {});
+        try {
+            waitUntil(() -> assertThat(task.getStatus().lastError()).contains("the upstream was restored"));
+        } finally {
+            task.stop();
+        }
+
+        executeLocally("DROP SOURCE $t");
+        waitForRows("TABLE $t", List.of("1|5"));
+    }
+
+    @Test
+    void dropsTheSlotOfTheOldPrimaryWithAPromotedTombstone() throws Exception {
+        createTables(KEYED_TABLE);
+        createSource();
+        waitForStreaming();
+        disconnectSource();
+        String tombstoneName =
+                "dropped_source_" + CLUSTER.getCatalog().findConnector(name).id();
+        executeLocally("DROP SOURCE $t");
+        ConnectorContext context = createPromotedContext(tombstoneName);
+
+        ConnectorTask task = ConnectorTask.start(context, new SlotRemover(context), () -> {});
+        try {
+            waitUntil(() -> assertThat(CLUSTER.getCatalog().findConnector(tombstoneName))
+                    .isNull());
+        } finally {
+            task.stop();
+        }
+
+        assertThat(listSlots()).isEmpty();
+    }
+
+    /** The gateway's own attempts cannot log in. */
+    private static ConnectorContext createPromotedContext(String connectorName) {
+        return CLUSTER.createPromotedContext(
+                CLUSTER.getCatalog().findConnector(connectorName).withOption("user", "postgres"));
     }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -43,6 +44,35 @@ final class SnapshotRaceTest extends MirrorFixture {
         String swap =
                 "ALTER TABLE $t RENAME amount TO swap; ALTER TABLE $t RENAME other TO amount; ALTER TABLE $t RENAME swap TO other";
         assertEqualityAfterRace(TABLE, swap, swap);
+    }
+
+    /** The transaction begins while the slot is created, and commits after the slot's snapshot. */
+    @Test
+    void publishesNoFrozenRowsOfALaterTransaction() throws Exception {
+        useOwnServer();
+        executeLocally(TABLE);
+        executeUpstream(
+                TABLE + " PARTITION BY RANGE (id); CREATE TABLE initial PARTITION OF $t FOR VALUES FROM (0) TO (999)",
+                "INSERT INTO $t VALUES (1, 1000, 0)");
+        try (Connection first = server.connect(name);
+                Connection second = server.connect(name)) {
+            beginTransaction(first, ASSIGN_XID);
+            createSource();
+            waitForBlockedSessions(first, 1);
+            beginTransaction(second, ASSIGN_XID);
+            first.commit();
+            waitForBlockedSessions(second, 1);
+            beginTransaction(first, "CREATE TABLE later PARTITION OF $t DEFAULT; UPDATE $t SET amount = 500");
+            first.unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY later FROM STDIN (FREEZE)", new StringReader("-1\t500\t0\n"));
+            second.commit();
+            waitForBlockedSessions(first, 1);
+            first.commit();
+        }
+
+        waitForState("running", "got a partition with rows before the snapshot could lock it");
+        assertEqualityAtMarker(101);
     }
 
     private void assertEqualityAfterRace(String upstreamDefinition, String change, String reversal) throws Exception {

@@ -1,0 +1,51 @@
+package dev.lockstep.connectors.kafka;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class AdvertisedHostsTest extends KafkaFixture {
+    /** The JDK parses this as 127.0.0.1, without a name lookup, but it is no loopback address by the connectors' rule. */
+    private static final String OTHER_HOST = "127.1";
+
+    @Test
+    void readsFromAnotherAdvertisedHostOnlyWithAnExplicitProtocol() {
+        leader.setAdvertisedHost(OTHER_HOST);
+        follower.setAdvertisedHost(OTHER_HOST);
+        waitForRefusal(name);
+        FakeBroker.State state = new FakeBroker.State(List.of(leader, follower), 0, listRecords(3));
+        leader.setState(state);
+        follower.setState(state);
+
+        execute("ALTER SOURCE $t SET (security_protocol = plaintext)");
+
+        waitForRowCount(3);
+    }
+
+    @Test
+    void connectsASinkToNoOtherAdvertisedHost() throws Exception {
+        try (FakeBroker bootstrap = new FakeBroker();
+                FakeBroker advertised = new FakeBroker()) {
+            bootstrap.setAdvertisedHost(OTHER_HOST);
+            bootstrap.setState(new FakeBroker.State(List.of(advertised), 0, List.of()));
+            execute("CREATE MATERIALIZED VIEW $t_view AS TABLE $t");
+
+            execute("CREATE SINK $t_sink FROM $t_view INTO kafka WITH (bootstrap_servers = '127.0.0.1:%d', topic = t)"
+                    .formatted(bootstrap.getPort()));
+
+            waitForRefusal(name + "_sink");
+            assertThat(advertised.getConnectionCount()).isZero();
+            execute("DROP SINK $t_sink");
+        }
+    }
+
+    private static void waitForRefusal(String connectorName) {
+        waitUntil(() -> assertThat(CLUSTER.queryRows(
+                        "SELECT state, last_error FROM lockstep.connectors WHERE name = '%s'".formatted(connectorName)))
+                .singleElement()
+                .asString()
+                .startsWith("failed|a broker is advertised at host=" + OTHER_HOST));
+    }
+}
