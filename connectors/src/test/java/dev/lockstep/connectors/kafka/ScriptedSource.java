@@ -116,7 +116,7 @@ final class ScriptedSource implements AutoCloseable {
         PartitionCursor cursor = requireNonNull(cursors.get(partition));
         TransactionAssembler handler = requireNonNull(assembler);
         cursor.recordFetch(0, getEndOffset(partition));
-        for (int count = 0; count < maxCount && cursor.hasUnreadRecords(); count++) {
+        for (int count = 0; count < maxCount && cursor.hasUnreadRecords() && handler.hasCapacity(cursor); count++) {
             KafkaRecord record = recordsByPartition.get(partition).get((int) cursor.getReadOffset());
             cursor.readRecord(
                     cursor.getReadOffset(),

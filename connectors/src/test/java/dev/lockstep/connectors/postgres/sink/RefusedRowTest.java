@@ -11,7 +11,8 @@ final class RefusedRowTest extends SinkFixture {
     @Test
     void continuesOnceALaterTimestampLacksTheRow() throws SQLException {
         CLUSTER.execute(expandName("CREATE TABLE $v_rows (id int PRIMARY KEY, value int, revision int, note text)"));
-        CLUSTER.execute(expandName("INSERT INTO $v_rows SELECT id, id, 0, repeat(md5(id::text), 30) FROM generate_series(1, 1000) AS id"));
+        CLUSTER.execute(expandName(
+                "INSERT INTO $v_rows SELECT id, id, 0, repeat(md5(id::text), 30) FROM generate_series(1, 1000) AS id"));
         CLUSTER.execute(expandName("CREATE MATERIALIZED VIEW $v AS TABLE $v_rows"));
         createSink(CLUSTER, "$v");
         waitUntil(() -> assertThat(queryTarget("SELECT count(*) FROM $v")).containsExactly("1000"));

@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,6 +66,17 @@ final class TransientHierarchyTest extends MirrorFixture {
     @ParameterizedTest
     @ValueSource(strings = {"ANALYZE $t", "CREATE INDEX ON $t (amount)"})
     void appliesABacklogSinglyIfTheTableIsUnaltered(String statement) throws Exception {
+        assertBacklogAppliesSingly(statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE $t", "GRANT SELECT ON $t TO PUBLIC", "ALTER TABLE $t ADD extra int"})
+    @KnownBug(id = "R74", failure = "the last part after the backlog")
+    void appliesABacklogSinglyIfTheTableHasHadNoChild(String statement) throws Exception {
+        assertBacklogAppliesSingly(statement);
+    }
+
+    private void assertBacklogAppliesSingly(String statement) throws Exception {
         createTables(TABLE, "INSERT INTO $t VALUES (0, 1, '')");
         createSource();
         waitForStreaming();
@@ -79,7 +91,9 @@ final class TransientHierarchyTest extends MirrorFixture {
         executeWhileDisconnected(scripts.toArray(String[]::new));
 
         waitForRows("SELECT amount FROM $t WHERE id = 1", List.of("2"));
-        assertThat(queryLocally(partQuery)).isEqualTo(lastPart);
+        assertThat(queryLocally(partQuery))
+                .as("the last part after the backlog")
+                .isEqualTo(lastPart);
     }
 
     @Test

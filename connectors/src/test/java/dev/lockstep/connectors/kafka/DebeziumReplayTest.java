@@ -1,0 +1,93 @@
+package dev.lockstep.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.connectors.kafka.DebeziumHistory.KafkaRecord;
+import dev.lockstep.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Transaction n has one change of table a, at LSN 10 n, and commits at the next LSN. */
+@Timeout(300)
+final class DebeziumReplayTest {
+    private static final TopicPartition PARTITION = new TopicPartition("p.s.a", 0);
+    private static final int LAST_TRANSACTION_ID = 20;
+
+    @Test
+    void findsALostChangeInAReplayWithinTheQueue() {
+        assertLostChangeIsFound(0);
+    }
+
+    @Test
+    @KnownBug(id = "R205", failure = "the rows after the replay")
+    void findsALostChangeInAReplayBeyondTheQueue() {
+        assertLostChangeIsFound(1 << 20);
+    }
+
+    @Test
+    @KnownBug(id = "R290", failure = "its truncation has no order")
+    void appliesATruncationInTheFirstTransactionAfterARestart() {
+        assertThat(readRecords(List.of(
+                        createChange(1, "u", 0),
+                        createCommit(1, 1),
+                        createCommit(1, 0),
+                        createChange(2, "t", 0),
+                        createCommit(2, 1))))
+                .isEmpty();
+    }
+
+    /** The first delivery lacks the change of transaction 2. */
+    private static void assertLostChangeIsFound(int keyPaddingBytes) {
+        List<KafkaRecord> records = new ArrayList<>();
+        for (int id = 1; id <= LAST_TRANSACTION_ID; id++) {
+            if (id != 2) {
+                records.add(createChange(id, "u", keyPaddingBytes));
+            }
+            records.add(createCommit(id, 1));
+        }
+        for (int id = 2; id <= LAST_TRANSACTION_ID; id++) {
+            records.addAll(List.of(createChange(id, "u", 0), createCommit(id, 1)));
+        }
+
+        assertThat(readRecords(records)).as("the rows after the replay").containsExactly("a|0|" + LAST_TRANSACTION_ID);
+    }
+
+    /** Applies the first transaction, then the other records, and returns the rows. */
+    private static List<String> readRecords(List<KafkaRecord> records) {
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE)) {
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true)");
+            source.addRecords(records.subList(0, 2));
+            source.startAttempt();
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).containsExactly("a|0|1");
+            source.addRecords(records.subList(2, records.size()));
+            for (int index = 0; index < LAST_TRANSACTION_ID; index++) {
+                source.fetchAllRecords();
+            }
+            return source.queryRows();
+        }
+    }
+
+    private static KafkaRecord createChange(int transactionId, String operation, int keyPaddingBytes) {
+        return new KafkaRecord(
+                PARTITION, 1, operation.equals("t") ? null : "{\"id\":0}" + " ".repeat(keyPaddingBytes), """
+                {"op":"%1$s","after":{"id":0,"amount":%2$d},"transaction":{"id":"%2$d:%2$d0","data_collection_order":1},
+                 "source":{"connector":"postgresql","schema":"s","table":"a","lsn":%2$d0,"sequence":"[\\"%3$d1\\",\\"%2$d0\\"]"}}""".formatted(
+                                operation, transactionId, transactionId - 1));
+    }
+
+    private static KafkaRecord createCommit(int transactionId, int changeCount) {
+        return new KafkaRecord(
+                DebeziumHistory.TRANSACTION_PARTITION,
+                1,
+                null,
+                "{\"status\":\"END\",\"id\":\"%1$d:%1$d1\",\"ts_ms\":%1$d,\"event_count\":%2$d,\"data_collections\":[%3$s]}"
+                        .formatted(
+                                transactionId,
+                                changeCount,
+                                changeCount == 0 ? "" : "{\"data_collection\":\"s.a\",\"event_count\":1}"));
+    }
+}
