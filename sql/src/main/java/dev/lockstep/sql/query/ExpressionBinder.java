@@ -255,6 +255,12 @@ final class ExpressionBinder {
                 && Expressions.containsNode(array, Parameter.class::isInstance)) {
             // The statement is only described, which needs the parameter's type.
             array = new Literal(null, scope.context().finish(array).type());
+            if (array.type().isArray() && operand.getFirst().type().equals(DataType.UNKNOWN)) {
+                // A comparison with NULL is folded before it can give an operand that is a parameter its type.
+                scope.context()
+                        .finish(Coercions.coerce(
+                                operand.getFirst(), array.type().getElementType(), CoercionContext.IMPLICIT));
+            }
         }
         if (array instanceof Literal constant && array.type().isText()) {
             return Comparisons.applyQuantified(
