@@ -10,9 +10,9 @@
 
 **Detection.** From semantics revision 5 on, each shard adds the checksum of each vote's outcomes to a sum in its checkpoint. Heartbeats carry the sum at the last timestamp of each 5 s, and the coordinator releases the state of a pool that contradicts the default pool.
 
-**Existing damage.** No earlier checkpoint has such a sum, and comparing the tables would scan them all in both pools at one timestamp. So the coordinator releases each pool whose checkpoint precedes revision 5, and seeds only from a later one; an earlier seed would replay the old records and could disagree again.
+**Existing damage.** No earlier checkpoint has such a sum, so the tables of each earlier pool are compared with those of the default pool once; see L580. A new pool is seeded only from a checkpoint of revision 5, since an earlier seed would replay the old records and could disagree again.
 
-**Cost.** Such DDL and waiting input take alternate timestamps. The upgrade rebuilds the views of all other pools, whose cursors expire.
+**Cost.** Such DDL and waiting input take alternate timestamps. A pool that is rebuilt loses its cursors and history.
 
 **A mistake in the test.** Its first form rarely made both requests wait for one timestamp, so one seed had no disagreement to detect. It now asserts whether a timestamp was shared.
 

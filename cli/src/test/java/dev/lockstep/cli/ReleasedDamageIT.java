@@ -45,7 +45,7 @@ final class ReleasedDamageIT {
     }
 
     @Test
-    void seedsThePoolAgainAndExpiresItsCursors() throws Exception {
+    void seedsTheWrongPoolAgainAndExpiresItsCursors() throws Exception {
         List<String> expectedTotal = Files.readAllLines(directory.resolve("expected/total"));
         String cursor = Files.readString(directory.resolve("expected/cursor")).strip();
 

@@ -40,6 +40,8 @@ import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.MissedUpdates;
 import dev.lockstep.dataflow.table.PrescanRequest;
+import dev.lockstep.dataflow.table.TableChecksum;
+import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.dataflow.write.WriteVote;
 import dev.lockstep.plan.catalog.Catalog;
@@ -51,6 +53,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +82,7 @@ public final class Shard implements AutoCloseable {
     private final OperatorTimer timer = new OperatorTimer();
     private final PayloadReader payloadReader;
     private final BaseTables tables;
+    private final TableChecksum tableChecksum;
     private final UnavailableTables unavailableTables;
     private final ShardReader reader;
     private final ShardIndexes indexes;
@@ -115,6 +119,7 @@ public final class Shard implements AutoCloseable {
         int shardCount = configuration.shardCount();
         errors = new ErrorCounts(store);
         tables = new BaseTables(store, shardIndex, shardCount);
+        tableChecksum = new TableChecksum(tables);
         unavailableTables = new UnavailableTables(tables);
         reader = new ShardReader(store, tables);
         indexes = new ShardIndexes(store, tables, reader);
@@ -156,7 +161,7 @@ public final class Shard implements AutoCloseable {
         previousCatalog = getLatestCatalog();
         boolean wasReplayingRelease = control.isReplayingRelease();
         countsMissedUpdates = !wasReplayingRelease && MissedUpdates.isCheckDue(getTimestamp(), input.timestamp());
-        control.sampleVoteChecksum(input.timestamp());
+        control.sampleVoteChecksum(input.timestamp(), tableChecksum);
         store.beginStep(input.timestamp(), input.catchUpMillis());
         segments = configuration.shardIndex() == 0
                 ? UnavailableTables.addNewMirrors(input, getLatestCatalog())
@@ -231,7 +236,7 @@ public final class Shard implements AutoCloseable {
             routeSegments(outbox);
             announceMissedUpdates(outbox);
         } else {
-            tables.apply(deferredInput::addDelta);
+            applyChanges(deferredInput::addDelta);
         }
         return outbox.takePayloads(routes);
     }
@@ -245,9 +250,9 @@ public final class Shard implements AutoCloseable {
         } else if (stage == PhysicalNode.SOURCE_STAGE) {
             control.getBackfills().announceActivation(outbox);
             if (deferredInput.isEmpty()) {
-                tables.apply(control::pushTableDelta);
+                applyChanges(control::pushTableDelta);
             } else {
-                tables.apply(deferredInput::addDelta);
+                applyChanges(deferredInput::addDelta);
                 deferredInput.pushDeltas();
             }
         }
@@ -256,6 +261,13 @@ public final class Shard implements AutoCloseable {
             stageCount++;
         }
         return outbox.takePayloads(routes);
+    }
+
+    private void applyChanges(Consumer<TableDelta> consumer) {
+        tables.apply(delta -> {
+            tableChecksum.addDelta(delta);
+            consumer.accept(delta);
+        });
     }
 
     /**
@@ -271,6 +283,11 @@ public final class Shard implements AutoCloseable {
         closeWarmUpWriter();
         checkState(stageCount > 0 && !hasNextStage(), "stage=%s has not run", nextStage);
         stageCount = 0;
+        if (control.isComparingTables()) {
+            tableChecksum.advanceScans(getLatestCatalog());
+        } else {
+            tableChecksum.discardScans();
+        }
         ViewDelta outcomes = vote == null ? null : vote.encodeOutcomes();
         vote = null;
         if (outcomes != null) {

@@ -29,6 +29,7 @@ import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.FormerTableNames;
+import dev.lockstep.dataflow.table.TableChecksum;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.dataflow.write.LockHistory;
 import dev.lockstep.dataflow.write.VoteChecksum;
@@ -155,11 +156,16 @@ public final class ShardControl {
         return voteChecksum;
     }
 
+    boolean isComparingTables() {
+        return supervisor != null && supervisor.isComparingTables();
+    }
+
     /** Must precede each step. */
-    void sampleVoteChecksum(long nextTimestamp) {
+    void sampleVoteChecksum(long nextTimestamp, TableChecksum tables) {
         long timestamp = shard.store().getTimestamp();
-        if (timestamp / VoteChecksum.INTERVAL_MILLIS != nextTimestamp / VoteChecksum.INTERVAL_MILLIS) {
-            voteChecksum = new VoteChecksum(timestamp, voteSum);
+        if (semantics.hasRevision(VoteChecksum.FIRST_REVISION)
+                && timestamp / VoteChecksum.INTERVAL_MILLIS != nextTimestamp / VoteChecksum.INTERVAL_MILLIS) {
+            voteChecksum = new VoteChecksum(timestamp, voteSum, tables.findSum());
         }
     }
 

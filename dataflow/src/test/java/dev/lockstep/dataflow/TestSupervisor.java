@@ -16,6 +16,7 @@ final class TestSupervisor implements ShardSupervisor {
     long nanosPerReading;
     double cpuShare = 1;
     boolean isReplaying;
+    boolean isComparingTables;
     private List<ViewFailure> failures = List.of();
     private long nanos;
 
@@ -47,6 +48,11 @@ final class TestSupervisor implements ShardSupervisor {
     @Override
     public boolean isPublished(long timestamp) {
         return isReplaying;
+    }
+
+    @Override
+    public boolean isComparingTables() {
+        return isComparingTables;
     }
 
     @Override

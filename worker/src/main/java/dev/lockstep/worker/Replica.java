@@ -258,7 +258,8 @@ final class Replica implements ReplicaSupervisor.Listener {
                         timestamp -> timestamp == flaggedTimestamp
                                 || timestamp == topology.getSeal().timestamp())),
                 votes,
-                heap.getLimitBytes());
+                heap.getLimitBytes(),
+                groupIndex);
     }
 
     /** Returns whether this replica is evicted, or is stale and a new one could start from a later timestamp. */
@@ -482,7 +483,10 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     /** A timestamp that changed only the tables has no output, and does not count as completed. */
     private void completeStep(TimestampRecord record, List<FinishedStep> steps) {
-        votes = steps.getFirst().votes();
+        votes = steps.stream()
+                .map(FinishedStep::votes)
+                .reduce(VoteChecksum::addShard)
+                .orElseThrow();
         PoolStep poolStep = record.findStep(topology.pool());
         if (poolStep == null) {
             startNextStep();

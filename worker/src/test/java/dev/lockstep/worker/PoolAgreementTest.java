@@ -9,7 +9,10 @@ import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.worker.coordinator.StoredTopology;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +65,33 @@ final class PoolAgreementTest {
             assertThat(newGenerations).isNotEmpty().doesNotContainAnyElementsOf(generations);
             cluster.runForSeconds(15);
             assertThat(getPoolGenerations(cluster)).isEqualTo(newGenerations);
+        }
+    }
+
+    /** Release 0.2.0 has stored no offset. */
+    @Test
+    void keepsAPoolWithoutAVoteOffsetWhoseTablesAreRight() {
+        try (TestCluster cluster = startCluster(0)) {
+            List<Long> generations = getPoolGenerations(cluster);
+            cluster.getClient().startTraffic();
+            StoredTopology stored = readPoolTopology(cluster);
+            long version = stored.topology().version() + 1;
+            byte[] value = StoredTopology.encode(
+                    stored.topology().withVersion(version).withVoteOffset(null), stored.replayBases(), null);
+
+            assertThat(cluster.waitFor(cluster.getSequencer()
+                            .compareAndSetWorkerState(POOL, new WorkerState(version, value, 0), LeaseUpdate.NONE)))
+                    .isTrue();
+
+            cluster.waitUntil(_ -> readPoolTopology(cluster).topology().voteOffset() != null);
+            assertThat(getPoolGenerations(cluster)).isEqualTo(generations);
+            cluster.runForSeconds(1);
+            assertThat(StoredTopology.decode(cluster.getSequencer()
+                                    .getWorkerState(Pools.DEFAULT)
+                                    .value())
+                            .topology()
+                            .isComparingTables())
+                    .isFalse();
         }
     }
 
@@ -145,6 +175,10 @@ final class PoolAgreementTest {
         }
         cluster.runFor(Duration.ofMillis(2 * VoteChecksum.INTERVAL_MILLIS));
         return hasSharedTimestamp;
+    }
+
+    private static StoredTopology readPoolTopology(TestCluster cluster) {
+        return StoredTopology.decode(cluster.getSequencer().getWorkerState(POOL).value());
     }
 
     private static WorkerClusterStatus getPoolStatus(TestCluster cluster) {

@@ -18,6 +18,9 @@ public interface ShardSupervisor {
     /** Returns whether {@code timestamp} has been published, so that a failure there would come too late. */
     boolean isPublished(long timestamp);
 
+    /** Returns whether the coordinator waits for the checksum of the tables. */
+    boolean isComparingTables();
+
     /** Returns whether a later record of the log drops the view without creating one. */
     boolean isDropped(int viewId);
 

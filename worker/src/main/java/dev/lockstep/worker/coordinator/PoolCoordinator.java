@@ -8,7 +8,6 @@ import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
-import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.storage.LeaseUpdate;
@@ -69,6 +68,7 @@ final class PoolCoordinator {
     private final String pool;
     private final WorkerCoordinator cluster;
     private final OutageAllowance outageAllowance = new OutageAllowance();
+    private final PoolChecksums checksums = new PoolChecksums();
     private final List<Command> commands = new ArrayList<>();
     private final Set<Address> directReporters = new TreeSet<>();
     private Topology topology;
@@ -258,6 +258,7 @@ final class PoolCoordinator {
             return;
         }
         health.refresh(topology);
+        checksums.recordChecksums(topology.serving(), health);
         updatePacing();
         decideFailures();
         releaseExpiredData();
@@ -340,7 +341,7 @@ final class PoolCoordinator {
         if (seed != null && next.serving() != null) {
             LOGGER.info("Starting pool={} from the tables at timestamp={}", pool, seed.timestamp());
             commitState(
-                    next.withCheckpoint(seed, 0),
+                    next.withCheckpoint(seed, 0).withVoteOffset(0L),
                     List.of(seed),
                     seed.timestamp(),
                     leaseCleaner.getLeases().leaseSeed(seed),
@@ -360,11 +361,11 @@ final class PoolCoordinator {
                                 || topology.drainingWorkers().contains(worker))) {
             return "it has no views, and its workers are drained or dead";
         }
-        if (!topology.checkpoint().equals(Checkpoint.INITIAL)
-                && !topology.checkpoint().hasVoteChecksum()) {
-            return "its tables were computed by a release whose pools could decide transactions differently";
+        PoolChecksums.Difference difference = findDifference();
+        if (difference != null && Boolean.FALSE.equals(difference.hasSameTables())) {
+            return "its tables differ from those of the default pool";
         }
-        if (listVoteChecksums().anyMatch(cluster::contradictsDefaultPool)) {
+        if (difference != null && topology.voteOffset() != null && topology.voteOffset() != difference.voteOffset()) {
             return "it has decided a transaction differently from the default pool";
         }
         return sequencer.canRetainInput(getReplayFloor(), logSpace.isSpaceLow())
@@ -372,11 +373,23 @@ final class PoolCoordinator {
                 : "the log cannot retain the input since its checkpoint";
     }
 
-    /** Returns the newest checksums of the serving replicas. */
-    Stream<VoteChecksum> listVoteChecksums() {
-        return Stream.ofNullable(topology.serving())
-                .flatMap(health::getReplicas)
-                .map(ReplicaStatus::votes);
+    /** Returns whether this pool has tables from a release without checksums of its votes, which have not been compared yet. */
+    boolean isUnchecked() {
+        return !Pools.isDefault(pool) && topology.serving() != null && topology.voteOffset() == null;
+    }
+
+    /** Compares this pool with the default one, whose outcomes the clients get. */
+    private PoolChecksums.@Nullable Difference findDifference() {
+        return checksums.findDifference(cluster.getDefaultPool().checksums);
+    }
+
+    private Topology advanceComparison(Topology current) {
+        PoolChecksums.Difference difference = isUnchecked() ? findDifference() : null;
+        if (difference != null && Boolean.TRUE.equals(difference.hasSameTables())) {
+            LOGGER.info("The tables of pool={} equal those of the default pool", pool);
+            return current.withVoteOffset(difference.voteOffset()).withComparingTables(false);
+        }
+        return current.withComparingTables(Pools.isDefault(pool) ? cluster.hasUncheckedPool() : isUnchecked());
     }
 
     /** Ends all layouts and leases. Workers that remain or return start from a new seed. */
@@ -460,7 +473,7 @@ final class PoolCoordinator {
     /** Advances a rescaling, forgets drained workers that have stopped, and starts checkpoints. */
     private Topology maintainRunningLayouts(Layout serving) {
         // The holds are the default pool's, and name the views of all pools.
-        Topology next = forgetDrainedWorkers(rescaler.advanceRescaling(topology, serving))
+        Topology next = advanceComparison(forgetDrainedWorkers(rescaler.advanceRescaling(topology, serving)))
                 .withHolds(cluster.getDefaultPool().topology.holds());
         boolean isUrgent = health.hasStaleReplica(serving, topology)
                 || rescaler.isWaitingForCheckpoint(topology, serving)

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
-import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.transport.Address;
@@ -16,7 +15,6 @@ import dev.lockstep.worker.status.Heartbeats;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.time.Duration;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,16 +31,10 @@ public final class WorkerCoordinator {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final Duration LEASE_CLEANUP_INTERVAL = Duration.ofSeconds(1);
 
-    /** Covers the hour for which the log retains the input of a pool. */
-    private static final long MAX_VOTE_CHECKSUM_COUNT = Duration.ofHours(1).toMillis() / VoteChecksum.INTERVAL_MILLIS;
-
     private final Messenger messenger;
     private final SequencerNode sequencer;
     private final CoordinatorConfiguration configuration;
     private final Map<String, PoolCoordinator> pools = new TreeMap<>();
-
-    /** The default pool's {@link VoteChecksum#sum}s, by timestamp. */
-    private final NavigableMap<Long, Long> voteSums = new TreeMap<>();
 
     /** Starts the coordinator on the event loop of {@code sequencer}. */
     public WorkerCoordinator(Messenger messenger, SequencerNode sequencer, CoordinatorConfiguration configuration) {
@@ -56,7 +48,6 @@ public final class WorkerCoordinator {
         Scheduler scheduler = messenger.getEnvironment().getScheduler();
         scheduler.scheduleRepeating(TICK_INTERVAL, () -> {
             loadTopologiesIfLeader();
-            recordVoteChecksums();
             pools.values().forEach(PoolCoordinator::updateTopology);
         });
         scheduler.scheduleRepeating(LEASE_CLEANUP_INTERVAL, () -> {
@@ -86,16 +77,8 @@ public final class WorkerCoordinator {
         return checkpoint.hasVoteChecksum() ? checkpoint.toSeed() : null;
     }
 
-    /** Returns whether the default pool, whose outcomes the clients get, has reported another sum for the timestamp of {@code votes}. */
-    boolean contradictsDefaultPool(VoteChecksum votes) {
-        return voteSums.getOrDefault(votes.timestamp(), votes.sum()) != votes.sum();
-    }
-
-    private void recordVoteChecksums() {
-        getDefaultPool().listVoteChecksums().forEach(votes -> voteSums.put(votes.timestamp(), votes.sum()));
-        while (voteSums.size() > MAX_VOTE_CHECKSUM_COUNT) {
-            voteSums.pollFirstEntry();
-        }
+    boolean hasUncheckedPool() {
+        return pools.values().stream().anyMatch(PoolCoordinator::isUnchecked);
     }
 
     boolean hasResponsiveWorker(Address worker) {

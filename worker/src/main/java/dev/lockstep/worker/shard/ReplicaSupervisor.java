@@ -54,6 +54,7 @@ public final class ReplicaSupervisor implements ShardSupervisor {
 
     private volatile List<ViewFailure> committedFailures = List.of();
     private volatile long sealedTimestamp;
+    private volatile boolean isComparingTables;
     private Topology topology = Topology.INITIAL;
     private boolean isStopped;
 
@@ -75,6 +76,7 @@ public final class ReplicaSupervisor implements ShardSupervisor {
         if (newTopology.version() > topology.version()) {
             topology = newTopology;
             sealedTimestamp = topology.getSeal().timestamp();
+            isComparingTables = topology.isComparingTables();
             List<ViewFailure> failures = topology.listViewFailures(generation);
             if (!committedFailures.equals(failures)) {
                 committedFailures = failures;
@@ -153,6 +155,11 @@ public final class ReplicaSupervisor implements ShardSupervisor {
     @Override
     public boolean isPublished(long timestamp) {
         return timestamp <= sealedTimestamp;
+    }
+
+    @Override
+    public boolean isComparingTables() {
+        return isComparingTables;
     }
 
     @Override

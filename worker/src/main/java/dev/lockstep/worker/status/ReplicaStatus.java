@@ -36,7 +36,8 @@ public record ReplicaStatus(
         List<ViewStatus> views,
         Map<Long, OutputChecksum> checksums,
         VoteChecksum votes,
-        long heapLimitBytes) {
+        long heapLimitBytes,
+        int groupIndex) {
 
     public OutputChecksum getChecksum(long timestamp) {
         return checksums.getOrDefault(timestamp, OutputChecksum.UNKNOWN);

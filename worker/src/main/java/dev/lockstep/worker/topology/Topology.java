@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * @param evictionVersions by worker, the last version at which its write leases were revoked while it was silent; its earlier replicas must restart
  * @param pool the name of the pool; empty as stored up to build 2bbc5462
  * @param formerGroupCount the group count before dead workers forced a merge, until the next checkpoint; otherwise 0
+ * @param voteOffset this pool's sum of votes minus the default pool's, from a timestamp at which both had the same tables; null if none is known
+ * @param isComparingTables whether the replicas report a checksum of their tables, because this pool or another lacks that offset
  */
 public record Topology(
         long version,
@@ -60,7 +62,9 @@ public record Topology(
         @Tag(21) Map<Address, Long> evictionVersions,
         @Tag(160) @Nullable BlobRanges deletedHistory,
         @Tag(250) String pool,
-        @Tag(251) int formerGroupCount) {
+        @Tag(251) int formerGroupCount,
+        @Tag(252) @Nullable Long voteOffset,
+        @Tag(253) boolean isComparingTables) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -80,7 +84,9 @@ public record Topology(
             Map.of(),
             BlobRanges.EMPTY,
             Pools.DEFAULT,
-            0);
+            0,
+            null,
+            false);
 
     /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
     private static final int FAILURE_VERSION_BITS = 30;
@@ -226,6 +232,14 @@ public record Topology(
         return copyWith(draft -> draft.formerGroupCount = groupCount);
     }
 
+    public Topology withVoteOffset(@Nullable Long offset) {
+        return copyWith(draft -> draft.voteOffset = offset);
+    }
+
+    public Topology withComparingTables(boolean isComparing) {
+        return copyWith(draft -> draft.isComparingTables = isComparing);
+    }
+
     public Topology withDegraded(boolean degraded) {
         return copyWith(draft -> draft.isDegraded = degraded);
     }
@@ -290,7 +304,9 @@ public record Topology(
                 draft.evictionVersions,
                 draft.deletedHistory,
                 draft.pool,
-                draft.formerGroupCount);
+                draft.formerGroupCount,
+                draft.voteOffset,
+                draft.isComparingTables);
     }
 
     /** A mutable copy of the components. */
@@ -303,6 +319,10 @@ public record Topology(
         String pool = pool();
         long version = version();
         int formerGroupCount = formerGroupCount();
+        boolean isComparingTables = isComparingTables();
+
+        @Nullable
+        Long voteOffset = voteOffset();
 
         @Nullable
         Layout serving = serving();

@@ -100,7 +100,8 @@ class CheckpointSchedulerTest {
                 List.of(),
                 Map.of(),
                 VoteChecksum.NONE,
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                0);
         return new Heartbeats.Entry(
                 new WorkerStatus(
                         worker,
