@@ -101,7 +101,7 @@ public final class ArchiveAgent {
         boolean hasChangedRole = (standby != null) == (follower == null);
         if (archive == null || hasChangedRole || !archive.getBinding().equals(state.archive())) {
             discardPosition();
-            archive = new ArchiveBinder(cluster, location, settings.abandonedId()).bindArchive(state);
+            archive = new ArchiveBinder(cluster, location, settings.abandonedToken()).bindArchive(state);
         }
         if (standby != null) {
             return followArchive(state, archive);

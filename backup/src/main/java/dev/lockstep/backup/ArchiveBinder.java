@@ -14,22 +14,26 @@ import org.jspecify.annotations.Nullable;
 record ArchiveBinder(
         ClusterConnection cluster,
         Archive location,
-        @Nullable Long abandonedId) {
+        @Nullable Long abandonedToken) {
     /** Returns the archive with the id that the sequencers store. A standby writes no id, since it may only be able to read. */
     Archive bindArchive(ClusterState state) {
         ArchiveBinding bound = state.archive();
         Archive archive = location.withCurrentId();
         boolean needsId =
                 archive.getBinding().archiveId() == 0 && !state.history().isStandby();
-        if (!needsId && archive.getBinding().equals(bound)) {
+        // An abandonment is used up even if the archive has returned, since it must not apply to a later unmount.
+        boolean isAbandoned = bound != null && abandonedToken != null && state.bindingToken() == abandonedToken;
+        if (!needsId && !isAbandoned && archive.getBinding().equals(bound)) {
             return archive;
         }
-        boolean isAbandoned = bound != null && abandonedId != null && bound.archiveId() == abandonedId;
         if (bound != null && !isAbandoned && isLost(bound, archive)) {
             throw createRefusal(
-                    bound,
+                    state,
                     "%s has lost this cluster's archive; mount it again"
                             .formatted(archive.getBinding().location()));
+        }
+        if (isAbandoned && needsId) {
+            archive.deleteStrayObjects();
         }
         if (state.history().isStandby()) {
             archive.listBaseNumbers();
@@ -44,14 +48,16 @@ record ArchiveBinder(
         ArchiveBinding next = archive.getBinding();
         if ((needsId && next.archiveId() == 0)
                 || !cluster.callLeader(
-                        ArchiveProtocol.BIND_ARCHIVE, new Command.BindArchive(bound, next, isAbandoned))) {
+                        ArchiveProtocol.BIND_ARCHIVE,
+                        new Command.BindArchive(
+                                bound, next, isAbandoned, cluster.createRandom().nextLong(1, Long.MAX_VALUE)))) {
             if (bound == null || !bound.equals(cluster.fetchState().archive())) {
                 throw LockstepException.format(
                         ErrorCode.UNAVAILABLE, "%s or the cluster's archive changed meanwhile", archive);
             }
             throw createRefusal(
-                    bound,
-                    "a standby of %s relies on the synchronous mode; turn archive-synchronous off before changing the location"
+                    state,
+                    "a standby of %s relies on the synchronous mode; return to that location and turn archive-synchronous off there first"
                             .formatted(bound.location()));
         }
         return archive;
@@ -66,11 +72,11 @@ record ArchiveBinder(
                         : bound.archiveId() != found.archiveId());
     }
 
-    private static LockstepException createRefusal(ArchiveBinding bound, String problem) {
+    private static LockstepException createRefusal(ClusterState state, String problem) {
         return LockstepException.format(
                 ErrorCode.HISTORY_MISMATCH,
                 "%s, or give it up by starting the log nodes with abandon-archive=%016x",
                 problem,
-                bound.archiveId());
+                state.bindingToken());
     }
 }

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retention how far back timestamps stay restorable
  * @param baseInterval the uptime between two bases, which is the most that a restore replays
- * @param abandonedId the id of an earlier archive that the operator has given up
+ * @param abandonedToken that of the binding to an archive that the operator has given up
  */
 public record ArchiveSettings(
         ArchiveLocation location,
         Duration retention,
         Duration baseInterval,
-        @Nullable Long abandonedId) {
+        @Nullable Long abandonedToken) {
     public ArchiveSettings {
         checkArgument(baseInterval.toSeconds() >= 1, "archive-base-interval=%s is below 1 s", baseInterval);
     }

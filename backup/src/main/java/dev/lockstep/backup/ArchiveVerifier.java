@@ -80,12 +80,17 @@ public final class ArchiveVerifier {
         if (firstSegmentNumber < base.firstSegmentNumber()) {
             verifyLog(archive, base, firstSegmentNumber, base.firstSegmentNumber());
         }
-        if (ranges.isEmpty() || base.segmentNumber() > verifiedSegmentNumber) {
+        if (verifiedSegmentNumber < lastSegmentNumber) {
             LogSegment last = archive.findSegmentBeforeGap(
                     base, Long.MAX_VALUE, Math.min(lastSegmentNumber, archive.findLastSegmentNumber(base)));
-            verifyLog(archive, base, Math.max(base.firstSegmentNumber(), verifiedSegmentNumber), last.number());
-            verifiedSegmentNumber = last.number();
-            ranges.add(new RestorableRange(base.timestamp(), last.endTimestamp()));
+            if (last.number() > verifiedSegmentNumber) {
+                verifyLog(archive, base, Math.max(base.firstSegmentNumber(), verifiedSegmentNumber), last.number());
+                long firstTimestamp = base.segmentNumber() > verifiedSegmentNumber
+                        ? base.timestamp()
+                        : ranges.removeLast().firstTimestamp();
+                verifiedSegmentNumber = last.number();
+                ranges.add(new RestorableRange(firstTimestamp, last.endTimestamp()));
+            }
         }
     }
 }

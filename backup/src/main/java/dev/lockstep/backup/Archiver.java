@@ -155,8 +155,8 @@ final class Archiver {
             Base base = baseWriter.writeBase(
                     recent,
                     timestamp -> awaitSegment(timestamp, incarnationId),
-                    (inherited, _, _, _) ->
-                            inherited.withContinuousMillis(settings.retention().toMillis()));
+                    (draft, _) -> draft.getRetention()
+                            .withContinuousMillis(settings.retention().toMillis()));
             lastBase = base;
             baseError = null;
             deleteExpiredObjects(base, base.timestamp());

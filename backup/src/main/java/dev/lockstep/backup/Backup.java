@@ -43,8 +43,8 @@ public final class Backup {
             Base base = baseWriter.writeBase(
                     log.appendThrough(state.latestTimestamp()),
                     timestamp -> appendThroughSeal(log, timestamp),
-                    (inherited, number, timestamp, last) -> inherited.withBackup(
-                            number, last.number(), findFirstRetainedNumber(archive, number, timestamp, retention)));
+                    (draft, last) -> draft.getRetention()
+                            .withBackup(draft, last.number(), findFirstRetainedNumber(archive, draft, retention)));
             cluster.releaseInput();
             ArchiveVerifier.verifyLog(
                     archive,
@@ -74,14 +74,13 @@ public final class Backup {
         return last;
     }
 
-    /** Returns the number of the oldest base that {@code retention} keeps once the base with {@code number} and {@code timestamp} exists. */
-    private static long findFirstRetainedNumber(
-            Archive archive, long number, long timestamp, @Nullable Duration retention) {
-        if (retention == null || number == 0) {
+    /** Returns the number of the oldest base that {@code retention} keeps once {@code next} exists. */
+    private static long findFirstRetainedNumber(Archive archive, Base next, @Nullable Duration retention) {
+        if (retention == null || next.number() == 0) {
             return 0;
         }
         return retention.isZero()
-                ? number
-                : archive.findBase(timestamp - retention.toMillis()).number();
+                ? next.number()
+                : archive.findBase(next.timestamp() - retention.toMillis()).number();
     }
 }

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -39,11 +40,6 @@ final class BaseWriter {
 
     /** A failure loses at most the packs of this many blobs. */
     private static final int BATCH_BLOB_COUNT = 1_024;
-
-    /** Derives the retention of a new base from that of its predecessor. */
-    interface RetentionEditor {
-        Retention editRetention(Retention inherited, long baseNumber, long baseTimestamp, LogSegment lastSegment);
-    }
 
     private final ClusterConnection cluster;
     private final Archive archive;
@@ -75,8 +71,12 @@ final class BaseWriter {
      *
      * @param recent a segment that this cluster has appended
      * @param logAwaiter blocks until this cluster has archived a timestamp, and returns its last segment
+     * @param retentionEditor gets the new base with its predecessor's retention, and the last segment
      */
-    Base writeBase(LogSegment recent, LongFunction<LogSegment> logAwaiter, RetentionEditor retentionEditor) {
+    Base writeBase(
+            LogSegment recent,
+            LongFunction<LogSegment> logAwaiter,
+            BiFunction<Base, LogSegment, Retention> retentionEditor) {
         Optional<Base> previous = archive.getBases().findLastObject();
         previous.ifPresent(base -> archive.checkLink(base, recent));
         long nextNumber = previous.map(base -> base.number() + 1).orElse(0L);
@@ -127,8 +127,8 @@ final class BaseWriter {
                 snapshotPacks.stream().map(PackIndex::name).toList(),
                 List.copyOf(writtenPacks),
                 header.namedSnapshotHash(),
-                retentionEditor.editRetention(
-                        previous.map(this::inheritRetention).orElse(Retention.NONE), number, header.timestamp(), last));
+                previous.map(this::inheritRetention).orElse(Retention.NONE));
+        base = base.withRetention(retentionEditor.apply(base, last));
         archive.getSegments().checkPresence(base.firstSegmentNumber(), last.number());
         if (!archive.listStatePacks(number).containsAll(base.listPackNames())) {
             throw LockstepException.format(

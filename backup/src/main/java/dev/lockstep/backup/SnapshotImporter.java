@@ -2,7 +2,9 @@ package dev.lockstep.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lockstep.backup.archive.Archive;
@@ -20,21 +22,29 @@ import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.storage.manifest.BlobBundle;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a standby the named snapshots of its archive's newest base, beside those that were created on it. Several importers may run at once, since each change is conditional. */
 final class SnapshotImporter {
     private static final int MAX_PARALLEL_WRITE_COUNT = 4;
 
+    /** A snapshot is committed within this time after its timestamp. */
+    private static final Duration MAX_EXPORT_DURATION = Duration.ofMinutes(11);
+
     private final ClusterConnection cluster;
     private final Archive archive;
+    private final Map<String, Boolean> isArchivedByName = new HashMap<>();
     private @Nullable Base newestBase;
+    private Supplier<Map<String, Lease>> archivedLeases = Map::of;
     private @Nullable Long importedHash;
 
     SnapshotImporter(ClusterConnection cluster, Archive archive) {
@@ -60,14 +70,17 @@ final class SnapshotImporter {
     private Base readNewestBase() {
         long number = archive.getBases().findLastNumber();
         if (newestBase == null || newestBase.number() != number) {
-            newestBase = archive.getBases().readObject(number);
+            Base base = archive.getBases().readObject(number);
+            archivedLeases = Suppliers.memoize(
+                    () -> RestorePoint.readLeases(archive, base).findLeases(LeaseTable.SNAPSHOT_PREFIX));
+            newestBase = base;
         }
         return newestBase;
     }
 
     /** Additions come first, so that they can share the runs of a snapshot that has expired since. */
     private void applyNextChange(ClusterState state, Base base) {
-        Map<String, Lease> archived = RestorePoint.readLeases(archive, base).findLeases(LeaseTable.SNAPSHOT_PREFIX);
+        Map<String, Lease> archived = archivedLeases.get();
         NavigableMap<String, Lease> local = new TreeMap<>(cluster.listLeases(LeaseTable.SNAPSHOT_PREFIX));
         Set<String> missingNames = Sets.difference(archived.keySet(), local.keySet());
         if (missingNames.isEmpty()) {
@@ -78,8 +91,11 @@ final class SnapshotImporter {
                             lease -> archived.containsKey(lease.getKey())
                                     && !lease.getValue().isMirrored()),
                     Lease::toMirrored);
-            Set<String> droppedNames =
-                    Sets.difference(Maps.filterValues(local, Lease::isMirrored).keySet(), archived.keySet());
+            Set<String> droppedNames = Maps.filterEntries(
+                            local,
+                            lease -> !archived.containsKey(lease.getKey())
+                                    && (lease.getValue().isMirrored() || wasArchived(lease.getKey())))
+                    .keySet();
             commitUpdate(
                     state,
                     new LeaseUpdate(new TreeMap<>(marked), List.copyOf(droppedNames), Map.of(), BlobRanges.EMPTY));
@@ -106,6 +122,29 @@ final class SnapshotImporter {
             }
             commitUpdate(state, new LeaseUpdate(leases, List.of(), Map.of(), writer.getWrittenBlobs()));
         }
+    }
+
+    /** Returns whether the bases that followed the snapshot's creation have it. Once they have expired, it counts as the standby's own. */
+    private boolean wasArchived(String leaseName) {
+        return isArchivedByName.computeIfAbsent(leaseName, _ -> {
+            long timestamp = Long.parseLong(leaseName.split("/", 3)[1]);
+            long firstNumber = archive.findBase(timestamp).number();
+            Set<Long> searchedHashes = Sets.newHashSet(0L);
+            for (long number : Iterables.filter(archive.listBaseNumbers(), listed -> listed >= firstNumber)) {
+                Base base = archive.getBases().findIntactObject(number).orElse(null);
+                if (base != null
+                        && searchedHashes.add(base.namedSnapshotHash())
+                        && RestorePoint.readLeases(archive, base)
+                                .findLeases(leaseName)
+                                .containsKey(leaseName)) {
+                    return true;
+                }
+                if (base != null && base.timestamp() > timestamp + MAX_EXPORT_DURATION.toMillis()) {
+                    break;
+                }
+            }
+            return false;
+        });
     }
 
     /** Returns the root of the copy, which shares the blobs in {@code existingIds}. */

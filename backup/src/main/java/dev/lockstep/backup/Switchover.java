@@ -1,6 +1,7 @@
 package dev.lockstep.backup;
 
 import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -58,13 +59,17 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
         });
     }
 
-    /** A standby has the snapshots of the newest base, so the primary continues until that has its own. */
+    /** A standby writes no base, so the primary continues until the newest one follows any gap and has its snapshots. */
     private boolean beginStandby(long incarnationId) {
+        Base base = archive.findBase(Long.MAX_VALUE);
+        if (base.timestamp() < readLastSegment().lastGap().endTimestamp()) {
+            throw LockstepException.format(ErrorCode.UNAVAILABLE, "%s has no base after its last gap yet", archive);
+        }
         Command.BeginStandby demotion = new Command.BeginStandby(
                 incarnationId,
                 cluster.createRandom().nextLong(1, Long.MAX_VALUE),
                 new Standby(true, incarnationId),
-                archive.findBase(Long.MAX_VALUE).namedSnapshotHash());
+                base.namedSnapshotHash());
         if (!cluster.callLeader(ArchiveProtocol.DEMOTE, demotion)) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE,

@@ -4,6 +4,7 @@ import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.testing.PostgresServer;
 import java.nio.file.Path;
 import java.util.List;
@@ -82,6 +83,35 @@ final class StandbyIT {
         assertThat(sinkTarget.queryLong(TOTAL_QUERY))
                 .isEqualTo(first.queryLong(TOTAL_QUERY))
                 .isEqualTo(31);
+    }
+
+    /** Without the primary's secret, the promoted cluster cannot decrypt the sink's password, and so never connects. */
+    @Test
+    @KnownBug(id = "R197", failure = "the target after a write to the fenced primary")
+    void fencesSinkOfRunningPrimaryBeforePromotionReturns() throws Exception {
+        Database first = startCluster("first", "--node-option archive=").getDatabase();
+        PostgresServer server = PostgresServer.getShared();
+        String databaseName = server.createDatabase();
+        Database sinkTarget = new Database(() -> server.connect(databaseName));
+        first.execute(
+                "CREATE TABLE postings (amount int PRIMARY KEY); CREATE MATERIALIZED VIEW total AS SELECT sum(amount) AS amount FROM postings");
+        first.execute(
+                "CREATE SINK reports FROM total INTO postgres WITH (host = '127.0.0.1', port = %d, database = '%s', user = postgres, password = 'unused')"
+                        .formatted(server.getPort(), databaseName));
+        insertPosting(first, 1);
+        sinkTarget.waitForRows(TOTAL_QUERY, List.of("1"));
+        waitUntil(() -> COMMAND.run("backup --verify " + directory.resolve("archive")));
+        startCluster("second", "--standby-of ").getDatabase().waitForRows(TOTAL_QUERY, List.of("1"));
+        COMMAND.run(formatCommand("promote", "second") + " --discard-after 1");
+
+        insertPosting(first, 1_000);
+        waitUntil(() -> assertThat(sinkTarget.queryLong(TOTAL_QUERY) != 1
+                        || first.queryLong("SELECT count(*) FROM lockstep.connectors WHERE state = 'paused'") == 1)
+                .isTrue());
+
+        assertThat(sinkTarget.queryLong(TOTAL_QUERY))
+                .as("the target after a write to the fenced primary")
+                .isEqualTo(1);
     }
 
     private RunningCluster startCluster(String name, String archiveOption) throws Exception {

@@ -10,11 +10,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DistantSequencerTest {
-    private static final int PRODUCER_COUNT = 20_000;
+    private static final int PRODUCER_COUNT = 90_000;
 
     private final TestCluster cluster = new TestCluster(1, 3);
 
-    /** The snapshot has about 80 chunks, and the leader replaces it within 40 round trips. */
+    /** The snapshot has about 350 chunks, far more than there are round trips between two snapshots. */
     @Test
     void catchesUpWhileLeaderKeepsTakingSnapshots() {
         SimulatedNode distant = cluster.getFollowerMachines().getFirst();

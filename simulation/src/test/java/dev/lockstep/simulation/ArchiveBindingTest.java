@@ -3,6 +3,7 @@ package dev.lockstep.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.backup.SealCheck;
+import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -11,6 +12,7 @@ import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -48,14 +50,15 @@ class ArchiveBindingTest extends ArchiveFixture {
     void beginsNewArchiveInEmptiedLocationOnlyOnceAbandoned() {
         List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
         waitUntilArchived();
-        long archiveId = getArchiveId();
+
+        LogSegment last = tools.openArchive().getSegments().findLastObject().orElseThrow();
         store.getObjects().clear();
         simulation.runFor(Duration.ofSeconds(3));
-        assertThat(fetchStatus().archive().error()).endsWith("abandon-archive=%016x".formatted(archiveId));
+        long token = readAbandonmentToken();
         agents.forEach(SimulatedNode::kill);
-        store.getObjects().clear();
+        tools.openArchive().getSegments().createObject(last.number(), last);
 
-        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL, archiveId);
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL, token);
 
         waitUntilArchived();
         assertThat(verifyArchive()).hasSize(1);
@@ -94,9 +97,28 @@ class ArchiveBindingTest extends ArchiveFixture {
         assertThat(fetchStatus().archive().error()).contains("relies on the synchronous mode");
         assertThat(workload.getSeenTimestamp()).isLessThanOrEqualTo(tools.findArchivedTimestamp());
         agents.forEach(SimulatedNode::kill);
-        otherTools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL, getArchiveId());
+        otherTools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL, readAbandonmentToken());
         long timestamp = simulation.getWallMillis();
         simulation.runUntil(() -> workload.getSeenTimestamp() > timestamp, TIMEOUT);
+    }
+
+    @Test
+    void appliesAbandonmentOnlyOnceIfArchiveKeepsItsId() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        waitUntilArchived();
+        store.setUnmountedOn(_ -> true);
+        simulation.runFor(Duration.ofSeconds(3));
+        long token = readAbandonmentToken();
+        agents.forEach(SimulatedNode::kill);
+        store.setUnmountedOn(_ -> false);
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL, token);
+        waitUntilArchived();
+
+        store.setUnmountedOn(_ -> true);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(readAbandonmentToken()).isNotEqualTo(token);
+        assertThat(fetchStatus().archive().archivedTimestamp()).isLessThanOrEqualTo(tools.findArchivedTimestamp());
     }
 
     /** Agents restart and lose the volume at random, while the synchronous cluster serves clients. */
@@ -145,7 +167,9 @@ class ArchiveBindingTest extends ArchiveFixture {
                 .containsExactly(added);
     }
 
-    private long getArchiveId() {
-        return tools.openArchive().findIdentity().orElseThrow().id();
+    private long readAbandonmentToken() {
+        String error = fetchStatus().archive().error();
+        return HexFormat.fromHexDigitsToLong(
+                error.substring(error.indexOf("abandon-archive=") + "abandon-archive=".length()));
     }
 }

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.backup.ArchiveVerifier;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
+import dev.lockstep.backup.Switchover;
+import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.backup.archive.ObjectSeries;
 import dev.lockstep.core.Pools;
+import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.Standby;
@@ -16,6 +20,7 @@ import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.StoredTopology;
 import dev.lockstep.worker.topology.HistoryHold;
@@ -55,6 +60,22 @@ class ArchiveRetentionTest extends ArchiveFixture {
     }
 
     @Test
+    void keepsLogBetweenCloseBackupsInContinuousArchive() {
+        tools.startAgents(Duration.ZERO, BASE_INTERVAL);
+        List<Long> timestamps = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            simulation.runFor(BASE_INTERVAL.multipliedBy(2));
+            timestamps.add(writeBackup(tools, null));
+        }
+        simulation.runFor(BASE_INTERVAL.multipliedBy(2));
+
+        assertThat(verifyArchive().getFirst().lastTimestamp()).isEqualTo(timestamps.getLast());
+        assertThat(RestorePoint.read(tools.openArchive(), timestamps.getFirst() + 1_000)
+                        .getTimestamp())
+                .isGreaterThan(timestamps.getFirst());
+    }
+
+    @Test
     void keepsContinuousArchiveBeyondRetentionOfBackup() {
         tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
         waitUntilArchived();
@@ -76,6 +97,45 @@ class ArchiveRetentionTest extends ArchiveFixture {
 
         simulation.runUntil(() -> tools.openArchive().listBaseNumbers().size() == 1, TIMEOUT);
         assertThat(verifyArchive()).hasSize(1);
+    }
+
+    @Test
+    void reportsEndOfLogBeforeFirstOfTwoGapsAndRefusesDemotion() {
+        writeBackup(tools, null);
+        long restorableTimestamp = tools.findArchivedTimestamp();
+        tools.startAgents(Duration.ZERO, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(4));
+        simulation.getNodes().stream()
+                .filter(node -> node.getAddress().host().startsWith("tool"))
+                .forEach(SimulatedNode::kill);
+        ObjectSeries<LogSegment> segments = tools.openArchive().getSegments();
+        for (long number = segments.findLastNumber();
+                segments.readObject(number).endTimestamp() > restorableTimestamp;
+                number--) {
+            LogSegment segment = segments.readObject(number);
+            store.getObjects().remove(segments.formatName(number));
+            segments.createObject(
+                    number,
+                    new LogSegment(
+                            number,
+                            segment.id(),
+                            segment.previousId(),
+                            segment.kind(),
+                            segment.incarnationId(),
+                            segment.startTimestamp(),
+                            segment.endTimestamp(),
+                            new ArchiveStatus.Gap(segment.startTimestamp(), segment.endTimestamp()),
+                            segment.excerpt(),
+                            segment.inputPacks()));
+        }
+
+        tools.startAgents(Duration.ZERO, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(fetchStatus().archive().archivedTimestamp()).isEqualTo(restorableTimestamp);
+        var _ = tools.startCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(fetchStatus().isStandby()).isFalse();
     }
 
     @Test

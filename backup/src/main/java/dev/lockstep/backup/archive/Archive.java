@@ -150,11 +150,10 @@ public final class Archive {
         for (int index = 1; index < numbers.size(); index++) {
             long previous = numbers.get(index - 1);
             if (numbers.get(index) != previous + 1) {
-                Optional<Long> backupEnd = numbers.stream()
-                        .skip(index)
-                        .flatMap(number -> bases.findIntactObject(number).stream())
-                        .findFirst()
-                        .map(later -> later.getRetention().backups().get(previous));
+                // A later backup may have extended this one, and the newest base omits it while it is being deleted.
+                List<Long> laterNumbers = numbers.subList(index, numbers.size());
+                Optional<Long> backupEnd = findBackupEnd(laterNumbers.reversed(), previous)
+                        .or(() -> findBackupEnd(laterNumbers, previous));
                 if (backupEnd.isPresent()) {
                     return backupEnd.get();
                 }
@@ -284,6 +283,17 @@ public final class Archive {
         threads.transferAll(names.iterator(), store::deleteObject, _ -> {});
     }
 
+    /** Empties a location that has no base with its packs. The writes that noticed the loss of an archive have left such objects. */
+    public void deleteStrayObjects() {
+        List<Long> baseNumbers = bases.listNumbers();
+        Set<String> packs = baseNumbers.isEmpty() ? Set.of() : listStatePacks(baseNumbers.getLast());
+        if (baseNumbers.reversed().stream()
+                .noneMatch(number -> packs.containsAll(bases.readObject(number).snapshotPacks()))) {
+            bases.deleteAllObjects();
+            segments.deleteAllObjects();
+        }
+    }
+
     @Override
     public String toString() {
         return "archive " + store.location();
@@ -293,6 +303,14 @@ public final class Archive {
         return store.listFileNames(directory, "", ObjectSeries.formatNumber(endNumber)).stream()
                 .filter(fileName -> fileName.matches("\\d+-\\p{XDigit}{16}"))
                 .map(fileName -> directory + "/" + fileName);
+    }
+
+    /** Asks the first intact base of {@code baseNumbers}. */
+    private Optional<Long> findBackupEnd(List<Long> baseNumbers, long backupNumber) {
+        return baseNumbers.stream()
+                .flatMap(number -> bases.findIntactObject(number).stream())
+                .findFirst()
+                .map(base -> base.getRetention().backups().get(backupNumber));
     }
 
     private static long parsePackNumber(String name) {

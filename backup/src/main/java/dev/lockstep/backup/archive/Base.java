@@ -35,6 +35,22 @@ public record Base(
         return Objects.requireNonNullElse(retention, Retention.NONE);
     }
 
+    public Base withRetention(Retention newRetention) {
+        return new Base(
+                number,
+                clusterId,
+                timestamp,
+                uptimeMillis,
+                firstSegmentNumber,
+                segmentNumber,
+                segmentId,
+                poolLineages,
+                snapshotPacks,
+                statePacks,
+                namedSnapshotHash,
+                newRetention);
+    }
+
     public List<String> listPackNames() {
         return Stream.concat(snapshotPacks.stream(), statePacks.stream().map(PackIndex::name))
                 .toList();

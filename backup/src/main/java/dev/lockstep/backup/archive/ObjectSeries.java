@@ -51,7 +51,7 @@ public final class ObjectSeries<T> {
     }
 
     /** Returns nothing if the object is missing or corrupt. */
-    Optional<T> findIntactObject(long number) {
+    public Optional<T> findIntactObject(long number) {
         try {
             return findObject(number);
         } catch (LockstepException failure) {
@@ -80,6 +80,11 @@ public final class ObjectSeries<T> {
                     getHeadName(), List.of(new ByteWriter().writeVarint(number).toByteArray()));
         }
         return isCreated;
+    }
+
+    void deleteAllObjects() {
+        store.deleteObject(getHeadName());
+        listNumbers().forEach(number -> store.deleteObject(formatName(number)));
     }
 
     /** Returns -1 if the series is empty. */

@@ -18,10 +18,13 @@ public record Retention(long continuousMillis, Map<Long, Long> backups) {
         return new Retention(millis, backups);
     }
 
-    /** Adds a backup, and removes those whose bases precede {@code firstBaseNumber}. */
-    public Retention withBackup(long baseNumber, long lastSegmentNumber, long firstBaseNumber) {
+    /** Adds a backup, and removes those whose bases precede {@code firstBaseNumber}. The previous backup continues to its end if their logs meet. */
+    public Retention withBackup(Base base, long lastSegmentNumber, long firstBaseNumber) {
         NavigableMap<Long, Long> next = new TreeMap<>(backups);
-        next.put(baseNumber, lastSegmentNumber);
+        if (!next.isEmpty() && next.lastEntry().getValue() + 1 >= base.firstSegmentNumber()) {
+            next.put(next.lastKey(), lastSegmentNumber);
+        }
+        next.put(base.number(), lastSegmentNumber);
         return new Retention(continuousMillis, next.tailMap(firstBaseNumber, true));
     }
 }

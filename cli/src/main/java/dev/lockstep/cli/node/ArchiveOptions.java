@@ -40,10 +40,10 @@ final class ArchiveOptions {
 
     @Option(
             names = "--abandon-archive",
-            paramLabel = "ID",
+            paramLabel = "TOKEN",
             description =
-                    "Log: give up the earlier archive that the status names by this id, and continue in the present location.")
-    private @Nullable String abandonedId;
+                    "Log: give up the earlier archive that the status names by this token, and continue in the present location.")
+    private @Nullable String abandonedToken;
 
     /**
      * Off by default, because the location then has the only copy of old rows, and statements that scan them depend on it. Turn it on if the
@@ -111,9 +111,9 @@ final class ArchiveOptions {
 
     RoleSettings.Log createLogSettings() {
         checkArgument(
-                abandonedId == null || abandonedId.matches("\\p{XDigit}{1,16}"),
-                "abandon-archive=%s is not a hexadecimal id",
-                abandonedId);
+                abandonedToken == null || abandonedToken.matches("\\p{XDigit}{1,16}"),
+                "abandon-archive=%s is not a hexadecimal token",
+                abandonedToken);
         List<ArchiveLocation> locations = Stream.of(location, primaryLocation)
                 .filter(Objects::nonNull)
                 .map(ArchiveLocation::parseLocation)
@@ -131,7 +131,7 @@ final class ArchiveOptions {
                                 locations.getFirst(),
                                 retention,
                                 baseInterval,
-                                abandonedId == null ? null : HexFormat.fromHexDigitsToLong(abandonedId)),
+                                abandonedToken == null ? null : HexFormat.fromHexDigitsToLong(abandonedToken)),
                 coldLocation == null
                         ? null
                         : new ColdStorageSettings(

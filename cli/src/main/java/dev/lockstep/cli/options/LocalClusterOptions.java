@@ -12,7 +12,6 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -71,8 +70,13 @@ public final class LocalClusterOptions {
 
     public void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
         // A later start may have another working directory.
-        Optional.ofNullable(findArchiveLocation())
-                .ifPresent(location -> addNodeOption(ARCHIVE_OPTION, location.formatLocation()));
+        for (String name : List.of(ARCHIVE_OPTION, "standby-of", "cold-storage")) {
+            nodeOptions.computeIfPresent(
+                    name,
+                    (_, text) -> text.isEmpty()
+                            ? text
+                            : ArchiveLocation.parseLocation(text).formatLocation());
+        }
         Map<String, String> allOptions = new TreeMap<>(cluster.readNodeOptions());
         allOptions.putAll(nodeOptions);
         NodeCommand.checkSharedOptions(Maps.filterValues(allOptions, value -> !value.isEmpty()));

@@ -92,7 +92,8 @@ public final class ArchiveExport {
                 state.getLatestTimestamp(),
                 state.getUptimeMillis(),
                 state.getLeases().hashSnapshots(),
-                state.getArchiveBinding());
+                state.getArchiveBinding(),
+                state.getBindingToken());
     }
 
     public SnapshotPage readSnapshot(SnapshotRequest request) {

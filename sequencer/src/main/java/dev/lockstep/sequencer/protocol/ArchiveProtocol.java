@@ -39,7 +39,8 @@ public final class ArchiveProtocol {
             long latestTimestamp,
             long uptimeMillis,
             long namedSnapshotHash,
-            @Nullable ArchiveBinding archive) {}
+            @Nullable ArchiveBinding archive,
+            long bindingToken) {}
 
     /** Asks for the records after a timestamp, which the sender will write to {@code target}, if that is not null. */
     public record ExportRequest(

@@ -227,7 +227,7 @@ public sealed interface Command {
      * @param abandonsArchive whether the operator has given up the expected archive, which the synchronous mode requires
      */
     @Tag(660)
-    record BindArchive(@Nullable ArchiveBinding expected, ArchiveBinding next, boolean abandonsArchive)
+    record BindArchive(@Nullable ArchiveBinding expected, ArchiveBinding next, boolean abandonsArchive, long nextToken)
             implements Command {}
 
     /** Sets the name of the claim by which log nodes recognize the cluster's cold storage, unless there is one. */

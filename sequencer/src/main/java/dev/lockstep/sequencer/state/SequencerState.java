@@ -199,6 +199,11 @@ public final class SequencerState implements ReplicatedStateMachine {
         return position.startId() != storage.startId() && position.uptimeMillis() > storage.startUptimeMillis();
     }
 
+    /** Returns the number by which an operator abandons the present binding. */
+    public long getBindingToken() {
+        return storage.bindingToken();
+    }
+
     /** Returns null if the cluster has never had a continuous archive. */
     public @Nullable ArchiveBinding getArchiveBinding() {
         // Since the binding precedes this lease, only an earlier release leaves one without it.
@@ -536,7 +541,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         boolean isSynchronous = isSynchronous();
         if (Objects.equals(current, binding.expected())
                 && (!isSynchronous || current == null || current.archiveId() == 0 || binding.abandonsArchive())) {
-            storage = storage.withArchive(binding.next());
+            storage = storage.withArchive(binding.next(), binding.nextToken());
             archive.setSynchronous(false, 0);
             archive.setSynchronous(isSynchronous, getLatestTimestamp());
         }

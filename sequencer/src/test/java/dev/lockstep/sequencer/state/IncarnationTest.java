@@ -16,6 +16,7 @@ import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,6 +71,18 @@ class IncarnationTest {
         assertThat(history.containsCursor(original.createCursor(timestamp))).isEqualTo(isShared);
         assertThat(history.createCursor(timestamp)).isEqualTo(cursor).matches(history::containsCursor);
         assertThat(original.createCursor(previousTimestamp)).matches(history::containsCursor);
+    }
+
+    @Test
+    @KnownBug(id = "R151", failure = "the copy accepts the cursor of its last timestamp")
+    void acceptsTheCursorOfItsLastTimestampWithoutASeal() {
+        Cursor cursor = state.getHistory().createCursor(state.getLatestTimestamp());
+
+        restartCluster(true);
+
+        assertThat(state.getHistory().containsCursor(cursor))
+                .as("the copy accepts the cursor of its last timestamp")
+                .isTrue();
     }
 
     @Test
@@ -133,7 +146,7 @@ class IncarnationTest {
         restartCluster(true);
         ownerIds.add(state.getGarbageFence().coldOwnerId());
         applyCommand(new Command.RegisterColdClaim("original"));
-        applyCommand(new Command.BindArchive(null, new ArchiveBinding("archive", 1), false));
+        applyCommand(new Command.BindArchive(null, new ArchiveBinding("archive", 1), false, 1));
         SequencerState original = state;
 
         for (long incarnationId : List.of(98L, 99L)) {

@@ -26,11 +26,11 @@ public record BackupTools(SimulatedCluster cluster, SimulatedArchiveStore store)
         return startAgents(retention, baseInterval, null);
     }
 
-    public List<SimulatedNode> startAgents(Duration retention, Duration baseInterval, @Nullable Long abandonedId) {
+    public List<SimulatedNode> startAgents(Duration retention, Duration baseInterval, @Nullable Long abandonedToken) {
         return Stream.generate(() -> cluster.addTool(machine -> new ArchiveAgent(
                         new Messenger(machine),
                         cluster.getSequencerAddresses(),
-                        new ArchiveSettings(store.getLocation(machine), retention, baseInterval, abandonedId))))
+                        new ArchiveSettings(store.getLocation(machine), retention, baseInterval, abandonedToken))))
                 .limit(2)
                 .toList();
     }

@@ -1,0 +1,123 @@
+package dev.lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.backup.Backup;
+import dev.lockstep.backup.Restore;
+import dev.lockstep.backup.RestorePoint;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.Standby;
+import dev.lockstep.simulation.cluster.BackupTools;
+import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.simulation.engine.EngineCluster;
+import dev.lockstep.simulation.engine.EngineShape;
+import dev.lockstep.testing.KnownBug;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a standby or a restored cluster should serve like its original. */
+class SuccessorLimitsTest {
+    private static final Map<List<Long>, Long> FIRST_ROWS = Map.of(List.of(1L, 300L), 1L);
+
+    private final ScriptedEngine primary = new ScriptedEngine(1, "risk");
+    private final SimulatedArchiveStore store = new SimulatedArchiveStore(primary.simulation);
+    private final BackupTools tools = new BackupTools(primary.engine.getCluster(), store);
+
+    @BeforeEach
+    void createTable() {
+        primary.simulation.allowBlockingTasks();
+        primary.runStatement("CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint)");
+        primary.writeRow("accounts", 1, 300);
+    }
+
+    @AfterEach
+    void stopClusters() {
+        primary.close();
+    }
+
+    @Test
+    void servesPoolThatPrimaryAddsLater() {
+        tools.startAgents(Duration.ofDays(1), Duration.ofSeconds(5));
+        primary.runSeconds(10);
+        EngineCluster standby = startSuccessor(Standby.FOLLOWING);
+
+        new BackupTools(standby.getCluster(), store).startAgents(Duration.ofDays(1), Duration.ofSeconds(5));
+        primary.runSeconds(10);
+
+        primary.runStatement(
+                "CREATE MATERIALIZED VIEW total WITH (pool = 'risk') AS SELECT sum(balance) AS amount FROM accounts");
+        primary.runWhilePaused("risk", () -> {
+            primary.writeRow("accounts", 1, 400);
+            primary.runSeconds(8);
+            standby.getCluster().addNode(NodeRole.WORKER, "risk");
+            primary.runSeconds(3);
+        });
+        primary.runSeconds(40);
+
+        primary.gateway = standby.pickGateway();
+        Snapshot snapshot = primary.waitFor(
+                primary.gateway.acquireSnapshot(new ReadOptions(null, null, 0, 0, null, Set.of("risk"))));
+        assertThat(primary.readRows(snapshot, "total").keySet())
+                .map(List::getFirst)
+                .containsExactly(400L);
+    }
+
+    @Test
+    @KnownBug(id = "R198", failure = "the standby's timestamp")
+    void followsArchiveAfterFallingBehindItsRetention() {
+        tools.startAgents(Duration.ZERO, Duration.ofSeconds(30));
+        primary.runSeconds(5);
+        EngineCluster standby = startSuccessor(Standby.FOLLOWING);
+        BackupTools standbyTools = new BackupTools(standby.getCluster(), store);
+        List<SimulatedNode> agents = standbyTools.startAgents(Duration.ZERO, Duration.ofSeconds(30));
+        primary.runSeconds(10);
+        agents.forEach(SimulatedNode::kill);
+        primary.runSeconds(700);
+        long timestamp = primary.gateway.getPublishedTimestamp();
+
+        agents.forEach(SimulatedNode::start);
+        primary.runSeconds(30);
+
+        assertThat(standby.pickGateway().getPublishedTimestamp())
+                .as("the standby's timestamp")
+                .isGreaterThan(timestamp);
+    }
+
+    @Test
+    @KnownBug(id = "R226", failure = "is older than the oldest readable timestamp")
+    void readsTableInMinuteBeforeRestoredTimestamp() {
+        primary.runSeconds(130);
+        long timestamp = primary.gateway.getPublishedTimestamp();
+        primary.writeRow("accounts", 1, 400);
+        primary.runSeconds(40);
+        tools.runCommand((connection, archive) -> new Backup(connection, archive).writeBackup(null));
+        primary.close();
+        primary.runSeconds(120);
+        EngineCluster restored = startSuccessor(Standby.RESTORING);
+
+        new BackupTools(restored.getCluster(), store)
+                .runCommand((connection, archive) -> new Restore(connection, RestorePoint.read(archive, null))
+                        .restoreCluster(false, UnaryOperator.identity()));
+        primary.runSeconds(5);
+
+        primary.gateway = restored.pickGateway();
+        Snapshot snapshot = primary.waitFor(primary.gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
+        assertThat(primary.readRows(snapshot, "accounts")).isEqualTo(FIRST_ROWS);
+    }
+
+    private EngineCluster startSuccessor(Standby standby) {
+        return primary.engine.startSuccessor(
+                EngineShape.createSingleGroup(primary.simulation.getRandom()),
+                new SimulatedCluster.Site("successor-", standby));
+    }
+}
