@@ -12,3 +12,5 @@ The sequencers also store the location's first claim, which each log node kept f
 Hashing the two ids in turn was rejected, since it leaves a standby and its clone one owner. **Cost:** Raft file format 9.
 
 **Tests.** `IncarnationTest.ownsColdObjectsUnderNewIdAfterEachStartOrRestore` and `ArchiveBindingTest.keepsNewLogNodeFromUsingEmptyMountPointAsColdStorage`.
+
+The reproduction of L543 waited for each log node's own file with its first claim, which no longer exists. It holds with a wait of 15 s in its place, and its checks unchanged.

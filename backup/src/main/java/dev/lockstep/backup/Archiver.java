@@ -48,6 +48,8 @@ final class Archiver {
     /** The newest timestamp that can be restored while the last gap is newer than the last base. */
     private volatile long timestampBeforeGap;
 
+    private volatile long snapshotTimestamp;
+
     private volatile @Nullable String baseError;
 
     Archiver(
@@ -87,6 +89,10 @@ final class Archiver {
             timestampBeforeGap = archive.findSegmentBeforeGap(base, Long.MAX_VALUE, segment.number())
                     .endTimestamp();
         }
+        if (base != null) {
+            snapshotTimestamp =
+                    base.namedSnapshotHash() == state.namedSnapshotHash() ? state.latestTimestamp() : base.timestamp();
+        }
         lastSegment = segment;
         if (baseError != null) {
             freeSpace(log, state.latestTimestamp());
@@ -118,6 +124,7 @@ final class Archiver {
         return new ArchiveStatus(
                 archive.getBinding(),
                 archivedTimestamp,
+                Math.min(archivedTimestamp, snapshotTimestamp),
                 segment == null || segment.lastGap().startTimestamp() == 0 ? null : segment.lastGap(),
                 baseError);
     }

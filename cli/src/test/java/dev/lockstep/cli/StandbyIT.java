@@ -129,7 +129,11 @@ final class StandbyIT {
     }
 
     private static void assertRefusesWrites(Database standby) throws InterruptedException {
-        for (String sql : List.of("INSERT INTO postings VALUES (500)", "CREATE TABLE other (id int)")) {
+        for (String sql : List.of(
+                "INSERT INTO postings VALUES (500)",
+                "CREATE TABLE other (id int)",
+                "DROP TABLE IF EXISTS absent",
+                "DROP SNAPSHOT IF EXISTS absent")) {
             waitUntil(() -> assertThatThrownBy(() -> standby.execute(sql))
                     .hasMessageContaining("this cluster is a standby")
                     .hasFieldOrPropertyWithValue("SQLState", "25006"));

@@ -55,6 +55,7 @@ import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.read.PointQueries;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sql.system.NodeSummary;
 import dev.lockstep.sql.system.PoolStatus;
 import dev.lockstep.transport.Environment;
@@ -471,6 +472,13 @@ public final class Gateway implements Backend {
     @Override
     public long getWriteHeadroomBytes() {
         return ingest.getAdmission().getComputedBytesLimit();
+    }
+
+    @Override
+    public void checkPrimary() {
+        if (getHistory().isStandby()) {
+            throw Standby.createWriteRefusal();
+        }
     }
 
     @Override

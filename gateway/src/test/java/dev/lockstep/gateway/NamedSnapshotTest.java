@@ -7,6 +7,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Rows;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.query.SnapshotService;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.state.StateStore;
@@ -190,6 +193,26 @@ class NamedSnapshotTest {
                         .prepare(SqlParser.parse(query).getFirst(), List.of())
                         .columns())
                 .hasSize(1);
+    }
+
+    @Test
+    void checksAgainIfCatalogChangesBeforeCommit() {
+        Gateway gateway = cluster.gateways.getLast();
+        SnapshotService snapshots = gateway.findSnapshotService().orElseThrow();
+        Runnable commitCheck = () -> {
+            if (gateway.getCachedCatalog().findUser(name) != null) {
+                throw new LockstepException(ErrorCode.PERMISSION_DENIED, "revoked");
+            }
+            client.execute("CREATE USER " + name);
+        };
+
+        assertThatThrownBy(snapshots.createSnapshot(name, null, commitCheck)::join)
+                .hasMessageContaining("revoked");
+        createSnapshot();
+        execute("DROP USER @");
+        assertThatThrownBy(snapshots.dropSnapshot(name, commitCheck)::join).hasMessageContaining("revoked");
+
+        execute("DROP SNAPSHOT @");
     }
 
     private LockstepClient connectUser() {

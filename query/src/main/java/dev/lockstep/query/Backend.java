@@ -183,6 +183,9 @@ public interface Backend {
     /** Returns the causes of the suspended views, by view id. */
     Map<Integer, FailureCause> getFailedViews();
 
+    /** Throws READ_ONLY_TRANSACTION if the cluster was a standby at the last strict read. */
+    default void checkPrimary() {}
+
     /** Returns the id of the cluster's incarnation as of the last strict read. A restore or copy of the cluster changes it. */
     default long getIncarnationId() {
         return 0;

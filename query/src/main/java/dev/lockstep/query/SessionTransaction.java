@@ -166,6 +166,8 @@ final class SessionTransaction implements WriteContext {
             pendingCatalog = new PendingCatalog(backend, waiter);
         }
         Catalog previous = pendingCatalog.refreshCatalog();
+        // A statement without effect on a standby's catalog may have one on the primary's.
+        backend.checkPrimary();
         bindings.checkWrittenTables(pendingCatalog.getBase());
         ChangeCatalog change = pendingCatalog.apply(statement);
         if (pendingCatalog.hasChanges()) {

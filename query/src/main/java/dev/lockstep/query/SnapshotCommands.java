@@ -9,14 +9,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
-/** Runs CREATE SNAPSHOT and DROP SNAPSHOT, which take effect at once and cannot be rolled back. {@code effectListener} runs when one has. */
-record SnapshotCommands(SnapshotService snapshots, Waiter waiter, Runnable effectListener) {
+/** Runs CREATE SNAPSHOT and DROP SNAPSHOT, which take effect at once and cannot be rolled back. {@code effectListener} runs when one has, and {@code accessCheck} throws unless the cached catalog permits it. */
+record SnapshotCommands(SnapshotService snapshots, Waiter waiter, Runnable accessCheck, Runnable effectListener) {
     private static final int MAX_NOTICE_COUNT = 100;
 
     /** Passes the timestamp of a new snapshot to {@code timestampReceiver}. */
     Command createSnapshot(Statement.CreateSnapshot create, LongConsumer timestampReceiver) {
         CompletableFuture<Optional<SnapshotService.Creation>> result =
-                snapshots.createSnapshot(create.name(), create.retention());
+                snapshots.createSnapshot(create.name(), create.retention(), accessCheck);
         try {
             SnapshotService.Creation creation = waiter.awaitCommit(result).orElse(null);
             if (creation == null) {
@@ -40,7 +40,7 @@ record SnapshotCommands(SnapshotService snapshots, Waiter waiter, Runnable effec
     }
 
     Command dropSnapshot(Statement.DropSnapshot drop) {
-        if (!waiter.awaitCommit(snapshots.dropSnapshot(drop.name()))) {
+        if (!waiter.awaitCommit(snapshots.dropSnapshot(drop.name(), accessCheck))) {
             return skipOrFail(
                     "DROP SNAPSHOT",
                     drop.ifExists(),

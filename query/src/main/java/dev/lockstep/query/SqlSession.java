@@ -577,6 +577,7 @@ public final class SqlSession {
                 backend.findSnapshotService()
                         .orElseThrow(() -> SqlErrors.createUnsupported("a snapshot outside a cluster")),
                 waiter,
+                binder.getLastAccessCheck(),
                 () -> {
                     commitCount++;
                     hasChangedSnapshots = true;

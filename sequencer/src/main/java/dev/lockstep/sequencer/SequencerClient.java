@@ -20,6 +20,7 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseService;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
@@ -385,6 +386,14 @@ public final class SequencerClient {
 
     public LeaseService getLeaseService() {
         return new LeaseClient(channel, logClient);
+    }
+
+    /** Returns false if {@code update} is refused, or the newest catalog does not have {@code catalogVersion}. An earlier copy of the request may have applied. */
+    public CompletableFuture<Boolean> updateLeasesAtVersion(long catalogVersion, LeaseUpdate update) {
+        return channel.call(
+                SequencerProtocol.UPDATE_LEASES_AT_VERSION,
+                () -> new Command.UpdateLeasesAtVersion(catalogVersion, update),
+                Policy.WRITE);
     }
 
     /** Sends a request of the {@link dev.lockstep.sequencer.protocol.ArchiveProtocol}. After a failure, its outcome is unknown. */

@@ -343,6 +343,7 @@ public final class SequencerNode {
         serve(SequencerProtocol.OPEN_WRITER, Leadership::openWriter);
         serve(SequencerProtocol.RELEASE_BLOBS, Leadership::releaseBlobs);
         serve(SequencerProtocol.UPDATE_LEASES, Leadership::updateLeases);
+        serveCommand(SequencerProtocol.UPDATE_LEASES_AT_VERSION);
         serve(
                 SequencerProtocol.LIST_LEASES,
                 (leader, prefix) -> leader.readLinearizably(() -> new SequencerProtocol.LeaseList(
@@ -355,7 +356,11 @@ public final class SequencerNode {
         serveOnPrimary(SequencerProtocol.END_PRODUCER_EPOCH, Leadership::commitCommand);
         serveOnPrimary(
                 SequencerProtocol.RETIRE_PRODUCERS,
-                (leader, request) -> leader.commitCommand(new Command.RetireProducers(request.prefix())));
+                // A retirement is archived with the next timestamp.
+                (leader, request) -> leader.commitCommand(new Command.RetireProducers(request.prefix()))
+                        .thenCompose(response -> leader.getArchiveBarrier()
+                                .awaitTimestamp(state.getLatestTimestamp() + 1)
+                                .thenApply(_ -> response)));
         serve(
                 SequencerProtocol.SUBMIT,
                 (leader, submission) -> leader.getIssuer().submitInput(submission));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.backup.SealCheck;
 import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.query.SnapshotService;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -148,6 +149,21 @@ class ArchiveBindingTest extends ArchiveFixture {
         waitUntilArchived();
         assertThat(verifyArchive()).hasSize(1);
         assertThat(restoreCluster(startEmptyCluster(), null).check()).isEqualTo(SealCheck.MATCHED);
+    }
+
+    @Test
+    void acknowledgesSnapshotOnlyOnceSynchronousArchiveHasIt() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        restartSequencer(true);
+        SnapshotService snapshots =
+                workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
+
+        simulation.runUntilComplete(snapshots.createSnapshot("closing", null, () -> {}), TIMEOUT);
+        assertThat(tools.openArchive().findBase(Long.MAX_VALUE).namedSnapshotHash())
+                .isNotZero();
+        simulation.runUntilComplete(snapshots.dropSnapshot("closing", () -> {}), TIMEOUT);
+        assertThat(tools.openArchive().findBase(Long.MAX_VALUE).namedSnapshotHash())
+                .isZero();
     }
 
     @Test

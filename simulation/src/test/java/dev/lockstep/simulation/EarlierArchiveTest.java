@@ -90,7 +90,7 @@ class EarlierArchiveTest extends ArchiveFixture {
         tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
         SnapshotService snapshots =
                 workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
-        simulation.runUntilComplete(snapshots.createSnapshot("nightly", null), TIMEOUT);
+        simulation.runUntilComplete(snapshots.createSnapshot("nightly", null, () -> {}), TIMEOUT);
         BackupTools standby = startPausedStandby();
         SequencerNode sequencer = standby.cluster().getSequencers().getFirst();
         String name =
@@ -104,7 +104,7 @@ class EarlierArchiveTest extends ArchiveFixture {
                         Map.of(),
                         BlobRanges.EMPTY)),
                 TIMEOUT);
-        simulation.runUntilComplete(snapshots.dropSnapshot("nightly"), TIMEOUT);
+        simulation.runUntilComplete(snapshots.dropSnapshot("nightly", () -> {}), TIMEOUT);
         simulation.runFor(Duration.ofSeconds(3));
 
         standby.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));

@@ -225,7 +225,8 @@ final class BaseSeriesWriter {
                             previous.name.formatName(),
                             new ExportManifest.Bases(rounds),
                             LongMath.saturatedAdd(timestamp, viewClass.retentionMillis()),
-                            previous.roots)
+                            previous.roots,
+                            context.sequencer().getLeaseService()::updateLeases)
                     .thenAccept(lease -> series = new Series(
                             previous.name,
                             previous.discardedTimestamp,

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -164,9 +165,14 @@ final class ExportWriter implements AutoCloseable {
      * Writes the manifest, and adds or replaces the lease {@code name}.
      *
      * @param sourceRoots the manifests that reach the base objects and the shared blobs; the commit fails unless they are still leased
+     * @param committer applies the update, and returns false if it is refused
      */
     CompletableFuture<Lease> commitManifest(
-            String name, ExportManifest.Content content, @Nullable Long expiryTimestamp, List<BlobId> sourceRoots) {
+            String name,
+            ExportManifest.Content content,
+            @Nullable Long expiryTimestamp,
+            List<BlobId> sourceRoots,
+            Function<LeaseUpdate, CompletableFuture<Boolean>> committer) {
         packer.sealObject();
         return uploadObjects()
                 .thenCompose(_ -> {
@@ -186,9 +192,8 @@ final class ExportWriter implements AutoCloseable {
                                 "export/precondition",
                                 new Lease(sourceRoots, BlobRanges.EMPTY, null, snapshot.timestamp()));
                     }
-                    return context.sequencer()
-                            .getLeaseService()
-                            .updateLeases(new LeaseUpdate(leases, List.of(), Map.of(), client.getWrittenBlobs()))
+                    return committer
+                            .apply(new LeaseUpdate(leases, List.of(), Map.of(), client.getWrittenBlobs()))
                             .thenApply(isApplied -> {
                                 if (!isApplied) {
                                     // An earlier attempt of the same request may have been applied.

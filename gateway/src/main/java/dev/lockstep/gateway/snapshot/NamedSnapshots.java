@@ -43,7 +43,8 @@ public final class NamedSnapshots implements SnapshotService {
     }
 
     @Override
-    public CompletableFuture<Optional<Creation>> createSnapshot(String name, @Nullable Duration retention) {
+    public CompletableFuture<Optional<Creation>> createSnapshot(
+            String name, @Nullable Duration retention, Runnable commitCheck) {
         CompletableFuture<ExportWriter> opened = new CompletableFuture<>();
         CompletableFuture<Optional<Creation>> result = EventLoopCalls.callOnEventLoop(
                 context.environment(),
@@ -58,7 +59,7 @@ public final class NamedSnapshots implements SnapshotService {
                                             context, threads, snapshot, LeaseTable.SNAPSHOT_PREFIX + name, List.of());
                                     exportCount++;
                                     opened.complete(writer);
-                                    return exportIfAbsent(name, retention, snapshot, writer);
+                                    return exportIfAbsent(name, retention, snapshot, writer, commitCheck);
                                 })));
         result.whenComplete((_, _) -> opened.thenAcceptAsync(
                 writer -> {
@@ -70,21 +71,26 @@ public final class NamedSnapshots implements SnapshotService {
     }
 
     @Override
-    public CompletableFuture<Boolean> dropSnapshot(String name) {
+    public CompletableFuture<Boolean> dropSnapshot(String name, Runnable commitCheck) {
         return listLeases()
                 .thenComposeAsync(
                         leases -> {
                             Map<String, Lease> named =
                                     Maps.filterKeys(leases, leaseName -> leaseName.split("/", 3)[2].equals(name));
                             if (context.sequencer().getHistory().isStandby()
-                                    && named.values().stream().anyMatch(Lease::isMirrored)) {
+                                    && (named.isEmpty()
+                                            || named.values().stream().anyMatch(Lease::isMirrored))) {
                                 throw Standby.createWriteRefusal();
                             }
                             List<String> leaseNames = List.copyOf(named.keySet());
-                            return context.sequencer()
-                                    .getLeaseService()
-                                    .updateLeases(LeaseUpdate.forRemoval(leaseNames))
-                                    .thenApply(_ -> !leaseNames.isEmpty());
+                            return leaseNames.isEmpty()
+                                    ? completedFuture(false)
+                                    : new SnapshotCommit(
+                                                    context,
+                                                    commitCheck,
+                                                    remaining ->
+                                                            leaseNames.stream().noneMatch(remaining::containsKey))
+                                            .commitUpdate(LeaseUpdate.forRemoval(leaseNames));
                         },
                         context.environment().getScheduler());
     }
@@ -140,7 +146,7 @@ public final class NamedSnapshots implements SnapshotService {
 
     /** Checking the name under the write lease of that name keeps it unique. */
     private CompletableFuture<Optional<Creation>> exportIfAbsent(
-            String name, @Nullable Duration retention, Snapshot snapshot, ExportWriter writer) {
+            String name, @Nullable Duration retention, Snapshot snapshot, ExportWriter writer, Runnable commitCheck) {
         return writer.awaitLease().thenCompose(_ -> listSnapshots()).thenCompose(snapshots -> {
             if (snapshots.stream().anyMatch(existing -> existing.name().equals(name))) {
                 return completedFuture(Optional.empty());
@@ -151,8 +157,12 @@ public final class NamedSnapshots implements SnapshotService {
             }
             Long expiryTimestamp =
                     retention == null ? null : LongMath.saturatedAdd(snapshot.timestamp(), retention.toMillis());
+            String leaseName = formatLeaseName(snapshot.timestamp(), name);
             return new SnapshotExport(context, snapshot, writer)
-                    .exportSnapshot(formatLeaseName(snapshot.timestamp(), name), expiryTimestamp)
+                    .exportSnapshot(
+                            leaseName,
+                            expiryTimestamp,
+                            new SnapshotCommit(context, commitCheck, leases -> leases.containsKey(leaseName)))
                     .thenApply(Optional::of);
         });
     }

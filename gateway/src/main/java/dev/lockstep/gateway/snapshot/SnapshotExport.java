@@ -48,7 +48,8 @@ final class SnapshotExport {
                 "export/checkpoints/" + context.environment().getRandom().nextLong(Long.MAX_VALUE);
     }
 
-    CompletableFuture<SnapshotService.Creation> exportSnapshot(String leaseName, @Nullable Long expiryTimestamp) {
+    CompletableFuture<SnapshotService.Creation> exportSnapshot(
+            String leaseName, @Nullable Long expiryTimestamp, SnapshotCommit commit) {
         Catalog catalog = snapshot.catalog();
         CompletableFuture<?> progress = leaseCheckpoints();
         for (CatalogRelation relation : Iterables.concat(
@@ -61,7 +62,8 @@ final class SnapshotExport {
                         leaseName,
                         new ExportManifest.Relations(extent, rowsByRelationId, errorsByRelationId),
                         expiryTimestamp,
-                        checkpointRoots))
+                        checkpointRoots,
+                        commit::commitUpdate))
                 .whenComplete((_, _) -> context.sequencer()
                         .getLeaseService()
                         .updateLeases(LeaseUpdate.forRemoval(List.of(sourceLeaseName))))

@@ -170,6 +170,7 @@ public final class ArchiveExport {
             return new ArchiveStatus(
                     status.binding(),
                     status.archivedTimestamp(),
+                    status.snapshotTimestamp(),
                     status.gap(),
                     reported.error() != null ? reported.error() : status.error());
         }

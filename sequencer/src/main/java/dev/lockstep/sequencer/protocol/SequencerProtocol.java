@@ -234,5 +234,8 @@ public final class SequencerProtocol {
     public static final RpcType<Long, BarrierTimestamp> GET_BARRIER =
             RpcType.of(622, Lane.LIVE, Long.class, BarrierTimestamp.class);
 
+    public static final RpcType<Command.UpdateLeasesAtVersion, Boolean> UPDATE_LEASES_AT_VERSION =
+            RpcType.of(714, Lane.LIVE, Command.UpdateLeasesAtVersion.class, Boolean.class);
+
     private SequencerProtocol() {}
 }

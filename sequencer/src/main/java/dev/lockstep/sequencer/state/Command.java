@@ -81,6 +81,10 @@ public sealed interface Command {
     @Tag(160)
     record UpdateLeases(LeaseUpdate update) implements Command {}
 
+    /** Like {@link UpdateLeases}, if the newest catalog has {@code catalogVersion}. */
+    @Tag(664)
+    record UpdateLeasesAtVersion(long catalogVersion, LeaseUpdate update) implements Command {}
+
     /** See {@link LeaseTable#openWriter}. */
     @Tag(161)
     record OpenWriter(LeaseService.WriterRequest request) implements Command {}

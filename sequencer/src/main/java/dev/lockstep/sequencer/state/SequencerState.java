@@ -369,6 +369,9 @@ public final class SequencerState implements ReplicatedStateMachine {
                         && history.incarnationId() == incarnationId
                         && leases.hashSnapshots() == expectedHash
                         && leases.applyUpdate(update, records.getTruncatedTimestamp());
+            case Command.UpdateLeasesAtVersion(long catalogVersion, LeaseUpdate update) ->
+                catalogs.getNewest().version() == catalogVersion
+                        && leases.applyUpdate(update, records.getTruncatedTimestamp());
             case Command.OpenWriter open -> leases.openWriter(open.request());
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
             case Command.RetainInput(String name, long timestamp) -> retainInput(name, timestamp);

@@ -108,14 +108,14 @@ final class HistoryClient extends BankClient {
             timestampsByName.remove(name);
             createdNames.remove(name);
             handleOutcome(
-                    gateway.findSnapshotService().orElseThrow().dropSnapshot(name),
+                    gateway.findSnapshotService().orElseThrow().dropSnapshot(name, () -> {}),
                     failure -> checkFailure(failure, List.of()),
                     existed -> Invariant.ACKNOWLEDGED_IS_SAVED.check(existed, "snapshot name=%s is lost", name));
         }
         int number = nameNumber;
         String name = "close_%04d".formatted(number);
         handleOutcome(
-                gateway.findSnapshotService().orElseThrow().createSnapshot(name, null),
+                gateway.findSnapshotService().orElseThrow().createSnapshot(name, null, () -> {}),
                 failure -> checkFailure(failure, List.of()),
                 result -> {
                     nameNumber = Math.max(nameNumber, number + 1);
