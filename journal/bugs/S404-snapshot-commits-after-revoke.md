@@ -9,3 +9,5 @@
 **Fix.** `SnapshotCommit` runs the statement's check before each attempt, and commits only under that catalog version; so does `DROP SNAPSHOT`.
 
 **Tests.** `NamedSnapshotTest.checksAgainIfCatalogChangesBeforeCommit`.
+
+The first version took a refused commit for its own earlier attempt if the lease's name existed. `HistorySimulationTest` found two sessions that both reported the same snapshot as created, so it now compares the root.

@@ -85,11 +85,7 @@ public final class NamedSnapshots implements SnapshotService {
                             List<String> leaseNames = List.copyOf(named.keySet());
                             return leaseNames.isEmpty()
                                     ? completedFuture(false)
-                                    : new SnapshotCommit(
-                                                    context,
-                                                    commitCheck,
-                                                    remaining ->
-                                                            leaseNames.stream().noneMatch(remaining::containsKey))
+                                    : new SnapshotCommit(context, commitCheck)
                                             .commitUpdate(LeaseUpdate.forRemoval(leaseNames));
                         },
                         context.environment().getScheduler());
@@ -159,10 +155,7 @@ public final class NamedSnapshots implements SnapshotService {
                     retention == null ? null : LongMath.saturatedAdd(snapshot.timestamp(), retention.toMillis());
             String leaseName = formatLeaseName(snapshot.timestamp(), name);
             return new SnapshotExport(context, snapshot, writer)
-                    .exportSnapshot(
-                            leaseName,
-                            expiryTimestamp,
-                            new SnapshotCommit(context, commitCheck, leases -> leases.containsKey(leaseName)))
+                    .exportSnapshot(leaseName, expiryTimestamp, new SnapshotCommit(context, commitCheck))
                     .thenApply(Optional::of);
         });
     }

@@ -10,14 +10,9 @@ import dev.lockstep.storage.LeaseUpdate;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
-/**
- * Commits a change of the named snapshots under the catalog that {@code commitCheck} has seen. Confined to the event loop.
- *
- * @param isApplied tells from the named snapshots' leases whether the change has taken effect
- */
-record SnapshotCommit(ExportContext context, Runnable commitCheck, Predicate<Map<String, Lease>> isApplied) {
+/** Commits a change of the named snapshots under the catalog that {@code commitCheck} has seen. Confined to the event loop. */
+record SnapshotCommit(ExportContext context, Runnable commitCheck) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -47,9 +42,20 @@ record SnapshotCommit(ExportContext context, Runnable commitCheck, Predicate<Map
                             ? completedFuture(true)
                             : reportUnknownOutcome(context.sequencer()
                                     .listLeases(LeaseTable.SNAPSHOT_PREFIX)
-                                    .thenApply(isApplied::test)))
+                                    .thenApply(leases -> isApplied(update, leases))))
                     .thenCompose(isCommitted -> isCommitted ? completedFuture(true) : attemptUpdate(update, version));
         });
+    }
+
+    /** Another session may have created a snapshot with the same name and timestamp, but not with the same root. */
+    private static boolean isApplied(LeaseUpdate update, Map<String, Lease> leases) {
+        return update.removedNames().stream().noneMatch(leases::containsKey)
+                && update.addedLeases().entrySet().stream()
+                        .filter(added -> added.getKey().startsWith(LeaseTable.SNAPSHOT_PREFIX))
+                        .allMatch(added -> leases.containsKey(added.getKey())
+                                && leases.get(added.getKey())
+                                        .roots()
+                                        .equals(added.getValue().roots()));
     }
 
     /** A standby gets the snapshots from a base, not from the log. */
