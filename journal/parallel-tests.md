@@ -24,7 +24,7 @@ product: [R120](bugs/R120-end-of-outage-shortens-history.md).
 - `ExpensiveSqlIT` ran during the first minute, beside seven starting suites, and its stalls were five times those of an idle machine. That exposed
   [R210](bugs/R210-small-read-refused-after-a-stall.md). The suites that run on a simulated clock, or only compute, now have a lower priority than those with real servers.
 - `WorkerMemoryIT` wrote right after a refused `UPDATE` had filled the workers' headroom. The gateway learns the headroom about a second late, so the write could get the documented
-  `overloaded`. The first guess was a slow machine, but three runs on two busy cores passed: it takes a fast one. Repeating the `UPDATE` reproduced it. The refusal is now the
-  class's last test, and also checks that writes resume.
+  `overloaded`. The first guess was a slow machine, but three runs on two busy cores passed: it takes a fast one. Repeating the `UPDATE` reproduced it. The test was reordered and
+  given retries, which [T400](bugs/T400-step-memory-refuses-small-writes.md) has undone; it also corrects this explanation.
 - `PendingUpgradeTest` took over 70 s whenever it got the JVM of `SuspendedViewTest`: its upgrade rebuilt a view that the other had left suspended in their shared cluster, and its `AS OF`
   timestamp expired meanwhile. It now has its own cluster.

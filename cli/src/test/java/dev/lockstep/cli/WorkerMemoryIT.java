@@ -53,7 +53,6 @@ final class WorkerMemoryIT {
         database.execute("""
             CREATE TABLE docs (id bigint PRIMARY KEY, body text NOT NULL);
             CREATE TABLE notes (id bigint, body text);
-            CREATE TABLE drafts (id bigint, body text);
             CREATE MATERIALIZED VIEW total AS SELECT sum(length(body)) AS byte_count FROM docs;
             CREATE MATERIALIZED VIEW bodies AS SELECT id, body FROM docs;
             """);
@@ -105,9 +104,22 @@ final class WorkerMemoryIT {
 
     @Test
     @Order(3)
-    void splitsAChunkThatAnUpdateEnlarges() throws Exception {
+    void refusesWritesBeyondTheSpillLimitButNotDeletes() throws Exception {
         Database.waitUntil(() -> assertThat(listWorkers())
                 .allMatch(worker -> worker.get("health").asText().equals("serving")));
+
+        assertThatThrownBy(() -> copyRows("notes", 3 * ROW_COUNT)).hasStackTraceContaining("spill-limit=");
+        assertThatThrownBy(() -> database.execute("UPDATE docs SET body = repeat(id::text, 20000)"))
+                .hasMessageContaining("exceed");
+        database.execute("DELETE FROM docs WHERE id >= 10");
+
+        assertThat(database.queryLong("SELECT count(*) FROM notes")).isZero();
+        assertThat(database.queryLong(CONTENT_QUERY)).isEqualTo(10);
+    }
+
+    @Test
+    @Order(4)
+    void splitsAChunkThatAnUpdateEnlarges() throws Exception {
         copyRows("notes", 1000);
         database.execute(
                 "CREATE MATERIALIZED VIEW note_total AS SELECT count(*) AS row_count, sum(length(body)) FROM notes");
@@ -117,25 +129,6 @@ final class WorkerMemoryIT {
         assertThat(database.queryRows("SELECT count(DISTINCT id), sum(length(body)) FROM notes"))
                 .containsExactly("1000|10500000");
         assertThat(database.queryRows("SELECT * FROM note_total")).containsExactly("1000|10500000");
-    }
-
-    /** Runs last: the refused update fills the headroom, so writes are refused until a later report shows that it is free. */
-    @Test
-    @Order(4)
-    void refusesWritesBeyondTheSpillLimitButNotDeletes() throws Exception {
-        assertThatThrownBy(() -> copyRows("drafts", 3 * ROW_COUNT)).hasStackTraceContaining("spill-limit=");
-        assertThatThrownBy(() -> database.execute("UPDATE docs SET body = repeat(id::text, 20000)"))
-                .hasMessageContaining("exceed");
-        database.execute("DELETE FROM docs WHERE id >= 10");
-
-        assertThat(database.queryLong("SELECT count(*) FROM drafts")).isZero();
-        assertThat(database.queryLong(CONTENT_QUERY)).isEqualTo(10);
-        Database.waitUntil(() -> copyRows("drafts", 1000));
-        assertThat(database.queryLong("SELECT count(*) FROM drafts")).isEqualTo(1000);
-        Database.waitUntil(() -> database.execute(
-                "CREATE MATERIALIZED VIEW draft_total AS SELECT count(*) AS row_count, sum(length(body)) FROM drafts"));
-        Database.waitUntil(() -> database.execute("UPDATE drafts SET body = repeat(body, 20) WHERE id % 2 = 0"));
-        assertThat(database.queryRows("SELECT * FROM draft_total")).containsExactly("1000|10500000");
     }
 
     private static List<JsonNode> listWorkers() throws Exception {

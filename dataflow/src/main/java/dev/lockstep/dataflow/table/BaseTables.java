@@ -94,7 +94,7 @@ public final class BaseTables {
         this.pool = store.getPool();
         this.shardIndex = shardIndex;
         this.shardCount = shardCount;
-        buffers = new StepBuffers(store.getBufferHeap());
+        buffers = new StepBuffers(store);
         missedUpdates = new MissedUpdates(store);
         router = new ChangeRouter(shardCount, tables::get, store::getTimestamp);
         tables.put(TableDefinition.MISSED_UPDATES.id(), missedUpdates.getTable());

@@ -1,6 +1,8 @@
 package dev.lockstep.dataflow.table;
 
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.BlockHeap;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,13 +13,15 @@ final class StepBuffers {
     private static final long MAX_HEAP_BYTES = 4 << 20;
 
     private final BlockHeap heap;
+    private final Allocator allocator;
     private final List<Block> blocks = new ArrayList<>();
     private long retainedBytes;
 
     private record Block(long address, int sizeBytes) {}
 
-    StepBuffers(BlockHeap heap) {
-        this.heap = heap;
+    StepBuffers(StateStore store) {
+        this.heap = store.getBufferHeap();
+        this.allocator = store.getAllocator();
     }
 
     /** Counts {@code sizeBytes} more, and returns whether they may stay on the heap. */
@@ -34,6 +38,7 @@ final class StepBuffers {
             byte[] copy = bytes.readRaw(bytes.getRemaining());
             return () -> new ByteReader(copy);
         }
+        allocator.addInputBytes(bytes.getRemaining());
         Block block = new Block(
                 heap.storeBytes(bytes.getArray(), bytes.getPosition(), bytes.getRemaining()), bytes.getRemaining());
         blocks.add(block);
@@ -43,6 +48,7 @@ final class StepBuffers {
     void clear() {
         blocks.forEach(block -> heap.free(block.address(), block.sizeBytes()));
         blocks.clear();
+        allocator.clearInputBytes();
         retainedBytes = 0;
     }
 }

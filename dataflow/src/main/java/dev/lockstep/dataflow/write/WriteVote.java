@@ -182,7 +182,7 @@ public final class WriteVote {
                     .forEach(this::commitTransaction);
             return true;
         }
-        try (Allocator allocator = new Allocator(tables.getMemoryBudget())) {
+        try (Allocator allocator = Allocator.createTemporary(tables.getMemoryBudget())) {
             evaluateTransactions(createOverlays(new NativePoolMemory(allocator)));
         }
         sendVote(outbox);

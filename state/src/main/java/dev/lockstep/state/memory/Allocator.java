@@ -11,6 +11,7 @@ public final class Allocator implements AutoCloseable {
     public static final long HUGE_PAGE_BYTES = Libc.HUGE_PAGE_BYTES;
 
     private final MemoryBudget budget;
+    private final boolean isTemporary;
     private final Long2LongMap sizeByAddress = new Long2LongOpenHashMap();
     private final PagePlacement placement;
     private final long[] bytesByUse = new long[MemoryUse.values().length];
@@ -22,10 +23,30 @@ public final class Allocator implements AutoCloseable {
     private long heapBytes;
     private long reusableBytes;
 
+    /** In memory or spilled. */
+    private long allocatedBytes;
+
+    private long temporaryBytes;
+    private long inputBytes;
+    private long allocatedBytesBeforeInput;
+
     public Allocator(MemoryBudget budget) {
+        this(budget, false);
+    }
+
+    private Allocator(MemoryBudget budget, boolean isTemporary) {
+        this.isTemporary = isTemporary;
         this.budget = budget;
         this.heap = budget.getHeap();
-        this.placement = new PagePlacement(budget);
+        this.placement = new PagePlacement(budget, this::addAllocatedBytes);
+    }
+
+    /**
+     * Returns an allocator that the caller closes before any later write is applied. It shares the budget's memory and spill files, but
+     * is not part of {@link MemoryBudget#getStateBytes}, by which those writes are admitted.
+     */
+    public static Allocator createTemporary(MemoryBudget budget) {
+        return new Allocator(budget, true);
     }
 
     /** Returns zeroed memory that does not spill. */
@@ -37,6 +58,7 @@ public final class Allocator implements AutoCloseable {
         long address = isMapped(sizeBytes) ? HugePagePool.takePage() : Libc.allocateZeroed(sizeBytes, alignment);
         sizeByAddress.put(address, sizeBytes);
         AddressChecker.setSize(address, sizeBytes);
+        addAllocatedBytes(sizeBytes);
         budget.addResidentBytes(sizeBytes);
         return address;
     }
@@ -82,6 +104,23 @@ public final class Allocator implements AutoCloseable {
     public void setReusableBytes(long sizeBytes) {
         budget.addReusableBytes(sizeBytes - reusableBytes);
         reusableBytes = sizeBytes;
+    }
+
+    /**
+     * Announces an allocation for a step's input. Until {@link #clearInputBytes}, the larger of the input and the step's other growth
+     * counts in {@link MemoryBudget#getStateBytes}, and not their sum, because the rows replace the input.
+     */
+    public void addInputBytes(long sizeBytes) {
+        if (inputBytes == 0) {
+            allocatedBytesBeforeInput = allocatedBytes;
+        }
+        inputBytes += sizeBytes;
+    }
+
+    /** Must follow the release of the step's input. */
+    public void clearInputBytes() {
+        inputBytes = 0;
+        addAllocatedBytes(0);
     }
 
     /** Runs {@code listener} before each huge page that a region commits. It must not access the state. */
@@ -150,6 +189,17 @@ public final class Allocator implements AutoCloseable {
         }
     }
 
+    private void addAllocatedBytes(long deltaBytes) {
+        allocatedBytes += deltaBytes;
+        long newTemporaryBytes = isTemporary
+                ? allocatedBytes
+                : Math.clamp(allocatedBytes - allocatedBytesBeforeInput - inputBytes, 0, inputBytes);
+        if (newTemporaryBytes != temporaryBytes) {
+            budget.addTemporaryBytes(newTemporaryBytes - temporaryBytes);
+            temporaryBytes = newTemporaryBytes;
+        }
+    }
+
     private void addCacheUsage(long deltaBytes, long deltaRowCount) {
         cacheBytes += deltaBytes;
         cacheRowCount += deltaRowCount;
@@ -164,6 +214,7 @@ public final class Allocator implements AutoCloseable {
             Libc.free(address);
         }
         budget.addResidentBytes(-sizeBytes);
+        addAllocatedBytes(-sizeBytes);
     }
 
     private static boolean isMapped(long sizeBytes) {

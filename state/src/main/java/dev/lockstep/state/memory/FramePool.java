@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
 /**
  * One shard's write-back cache of spilled pages of 4 KB, with clock eviction. It starts with one huge page of frames, and grows
@@ -16,6 +17,7 @@ final class FramePool {
     private static final byte DIRTY = 2;
 
     private final MemoryBudget budget;
+    private final LongConsumer sizeListener;
     private final IntArrayList freeFrames = new IntArrayList();
     private long[] slabAddresses = new long[0];
     private @Nullable SpillExtent[] extents = new SpillExtent[0];
@@ -26,7 +28,8 @@ final class FramePool {
     /** Is never evicted, because a copy holds its address while it translates another. */
     private int lastFrame;
 
-    FramePool(MemoryBudget budget) {
+    FramePool(MemoryBudget budget, LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
         this.budget = budget;
     }
 
@@ -66,6 +69,7 @@ final class FramePool {
         for (long address : slabAddresses) {
             AddressSpace.freeRange(address, Libc.HUGE_PAGE_BYTES, false);
             budget.addFrameBytes(-Libc.HUGE_PAGE_BYTES);
+            sizeListener.accept(-Libc.HUGE_PAGE_BYTES);
         }
         slabAddresses = new long[0];
         freeFrames.clear();
@@ -91,6 +95,7 @@ final class FramePool {
     private void addSlab() {
         slabAddresses = Arrays.copyOf(slabAddresses, slabAddresses.length + 1);
         slabAddresses[slabAddresses.length - 1] = HugePagePool.takePage();
+        sizeListener.accept(Libc.HUGE_PAGE_BYTES);
         budget.addFrameBytes(Libc.HUGE_PAGE_BYTES);
         int frameCount = slabAddresses.length * SLAB_FRAME_COUNT;
         if (frameCount > flags.length) {

@@ -54,6 +54,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final AtomicLong cacheRowCount = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
     private final AtomicLong reusableBytes = new AtomicLong();
+    private final AtomicLong temporaryBytes = new AtomicLong();
 
     private MemoryBudget(long limitBytes, long heapLimitBytes, long spillLimitBytes, List<SpillFile> spillFiles) {
         this.heap = new HeapBudget(heapLimitBytes);
@@ -93,9 +94,9 @@ public final class MemoryBudget implements AutoCloseable {
         return residentBytes.get();
     }
 
-    /** Returns the bytes of state in memory or spilled, without {@link #getReusableBytes}. */
+    /** Returns the bytes of state in memory or spilled, without {@link #getReusableBytes} and what the running steps will free, which later writes can use. */
     public long getStateBytes() {
-        return Math.max(0, getResidentBytes() + getSpilledBytes() - getReusableBytes());
+        return Math.max(0, getResidentBytes() + getSpilledBytes() - getReusableBytes() - temporaryBytes.get());
     }
 
     /** Returns the bytes that removed rows have left to the later rows of their tables, and freed values to later values, as of about a second ago. */
@@ -147,6 +148,10 @@ public final class MemoryBudget implements AutoCloseable {
 
     void addReusableBytes(long deltaBytes) {
         reusableBytes.addAndGet(deltaBytes);
+    }
+
+    void addTemporaryBytes(long deltaBytes) {
+        temporaryBytes.addAndGet(deltaBytes);
     }
 
     void addFrameBytes(long deltaBytes) {

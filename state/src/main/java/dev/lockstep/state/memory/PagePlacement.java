@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
 /**
  * Decides which of one shard's pages are in memory when the budget is short: those of the {@link RegionSet}s with the most
@@ -26,6 +27,7 @@ final class PagePlacement {
     private static final Comparator<RegionSet> BY_PAGE_VALUE = Comparator.comparingDouble(RegionSet::getPageValue);
 
     private final MemoryBudget budget;
+    private final LongConsumer sizeListener;
     private final Set<RegionSet> sets = new LinkedHashSet<>();
     private final Queue<Runnable> cacheEvictions = new ArrayDeque<>();
     private final ReadBatch readBatch = new ReadBatch();
@@ -38,9 +40,16 @@ final class PagePlacement {
     private @Nullable DirectReader reader;
     private @Nullable SpillFile spillFile;
 
-    PagePlacement(MemoryBudget budget) {
+    PagePlacement(MemoryBudget budget, LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
         this.budget = budget;
-        this.frames = new FramePool(budget);
+        this.frames = new FramePool(budget, sizeListener);
+    }
+
+    /** Counts the pages that a set has gained. {@link #trySpillPage} has already charged the spilled ones to the budget. */
+    void addPages(int residentCount, int spilledCount, Residency residency) {
+        sizeListener.accept((residentCount + spilledCount) * Libc.HUGE_PAGE_BYTES);
+        budget.addResidentPages(residentCount, residency);
     }
 
     MemoryBudget getBudget() {

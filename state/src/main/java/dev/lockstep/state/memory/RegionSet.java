@@ -97,7 +97,7 @@ public final class RegionSet {
     void addPages(int residentCount, int spilledCount) {
         residentPageCount += residentCount;
         spilledPageCount += spilledCount;
-        placement.getBudget().addResidentPages(residentCount, residency);
+        placement.addPages(residentCount, spilledCount, residency);
     }
 
     /** Moves one page to the spill file, and returns false if there is none or the disk is full. */
