@@ -12,9 +12,19 @@ import org.junit.jupiter.api.Timeout;
 final class VerifyIT {
     @Test
     void keepsEveryPromiseUnderFaults() throws IOException, InterruptedException {
+        verifyUnderFaults("");
+    }
+
+    @Test
+    void keepsEveryPromiseUnderFaultsWithAPool() throws IOException, InterruptedException {
+        assertThat(verifyUnderFaults(" --pool risk=1").fieldNames()).toIterable().contains("view_moves");
+    }
+
+    /** Returns the counts of the report. */
+    private static JsonNode verifyUnderFaults(String poolOption) throws IOException, InterruptedException {
         JsonNode report = CHECKOUT.runForJson(
-                "verify --duration 60s --rate 2000 --clients 3 --workers 4 --pool risk=1 --node-option threads=1"
-                        + " --faults kill,pause,old_disk,group_loss,full_restart,restore");
+                "verify --duration 60s --rate 2000 --clients 3 --workers 4 --node-option threads=1"
+                        + " --faults kill,pause,old_disk,group_loss,full_restart,restore" + poolOption);
 
         assertThat(report.get("violations")).isEmpty();
         assertThat(report.get("counts").fieldNames())
@@ -27,8 +37,8 @@ final class VerifyIT {
                         "oracle_nonempty_views",
                         "http_producer_probes",
                         "java_producer_probes",
-                        "view_moves",
                         "faults_restore")
                 .anyMatch(name -> name.startsWith("faults_") && !name.equals("faults_restore"));
+        return report.get("counts");
     }
 }

@@ -13,4 +13,12 @@ class MultiHopSimulationTest {
                 simulation -> new EngineWorkload(
                         simulation, EnvironmentDecorator.NONE, EngineShape.createMultiHop(simulation.getRandom())));
     }
+
+    @Test
+    void keepsInvariantsAndRecoversJustBelowTheSizeOfASecondHop() {
+        Seeds.assertSeedsPass(
+                2,
+                simulation -> new EngineWorkload(
+                        simulation, EnvironmentDecorator.NONE, EngineShape.createLargeSingleHop(simulation.getRandom())));
+    }
 }

@@ -32,6 +32,9 @@ final class BankOracle {
 
     private record Position(long timestamp, int index) {}
 
+    /** A feed that a gateway has ended at {@code cursor} because a view has moved. */
+    record MoveExpiry(List<Selection> selections, List<Integer> viewIds, long cursor) {}
+
     final PoolOracle pools = new PoolOracle();
     private final Simulation simulation;
     private Map<TransactionId, List<BankChange>> transactions = new HashMap<>();
@@ -178,10 +181,7 @@ final class BankOracle {
 
     void observeRows(String client, Selection selection, long timestamp, RowMultiset rows) {
         checkAt(timestamp, () -> {
-            RowMultiset expected = selection.evaluateRows(
-                    Migrator.selectInput(
-                            requireNonNull(states.get(timestamp)), pools.getCatalog(timestamp), selection.relation()),
-                    timestamp);
+            RowMultiset expected = evaluateRows(selection, timestamp);
             Invariant.FROM_SCRATCH_EQUALITY.check(
                     expected.equals(rows),
                     "%s saw %s at timestamp=%d as %s instead of %s",
@@ -191,6 +191,28 @@ final class BankOracle {
                     rows,
                     expected);
         });
+    }
+
+    /** Checks that one of the feed's views was in error at the handover of one of them, before {@code laterTimestamp}. */
+    void observeMoveExpiry(MoveExpiry expiry, long laterTimestamp) {
+        checkAt(
+                laterTimestamp,
+                () -> Invariant.EXACTLY_ONCE_FEED.check(
+                        pools.listMoveTimestamps(expiry.viewIds, expiry.cursor, laterTimestamp).stream()
+                                .map(states::lowerKey)
+                                .anyMatch(handover -> expiry.selections.stream()
+                                        .anyMatch(selection ->
+                                                evaluateRows(selection, handover).equals(RowMultiset.ERROR))),
+                        "%s, but no view was in error at a move through timestamp=%d",
+                        expiry,
+                        laterTimestamp));
+    }
+
+    private RowMultiset evaluateRows(Selection selection, long timestamp) {
+        return selection.evaluateRows(
+                Migrator.selectInput(
+                        requireNonNull(states.get(timestamp)), pools.getCatalog(timestamp), selection.relation()),
+                timestamp);
     }
 
     /** Checks that an unmerged feed skipped no timestamp of its pools between two of its events. */

@@ -38,6 +38,7 @@ final class BankSubscriber extends BankClient {
             boolean hasSeenSuspension) {}
 
     private final long minIntervalMillis;
+    private final List<BankOracle.MoveExpiry> uncheckedExpiries = new ArrayList<>();
     private List<Selection> selections = List.of();
     private List<FeedView> views = List.of();
     private List<RowMultiset> contents = List.of();
@@ -81,20 +82,27 @@ final class BankSubscriber extends BankClient {
             });
         }
 
-        /** A feed survives neither the rebuild of its pool, nor a move while an error withholds changes. */
-        private boolean mayExpire(LockstepException failure) {
-            return (cursor != null && !cursor.isResumable())
-                    || !oracle.pools.isBuilt(cursor == null ? minSnapshotTimestamp : cursor.timestamp())
-                    || (String.valueOf(failure.getMessage()).contains("changed its pool")
-                            && selections.stream()
-                                    .anyMatch(selection -> selection.relation() == BankRelation.QUOTIENTS));
+        /** A feed survives neither the rebuild of its pool, nor a move while an error withholds changes, which the next snapshot checks. */
+        private boolean acceptExpiry(LockstepException failure) {
+            long timestamp = cursor == null ? minSnapshotTimestamp : cursor.timestamp();
+            if ((cursor != null && !cursor.isResumable())
+                    || !oracle.pools.isBuilt(timestamp)
+                    || selections.getLast().relation().isTransient()) {
+                return true;
+            }
+            if (!String.valueOf(failure.getMessage()).contains("changed its pool")) {
+                return false;
+            }
+            uncheckedExpiries.add(new BankOracle.MoveExpiry(
+                    selections, views.stream().map(FeedView::id).toList(), timestamp));
+            return true;
         }
 
         @Override
         public void handleFailure(LockstepException failure) {
             deliver(() -> {
                 if (connection == this) {
-                    boolean isExpected = failure.getCode() == ErrorCode.CURSOR_EXPIRED && mayExpire(failure);
+                    boolean isExpected = failure.getCode() == ErrorCode.CURSOR_EXPIRED && acceptExpiry(failure);
                     if (!isExpected) {
                         checkFailure(
                                 failure,
@@ -192,6 +200,8 @@ final class BankSubscriber extends BankClient {
                     "a snapshot has timestamp=%d, below %d",
                     timestamp,
                     source.minSnapshotTimestamp);
+            uncheckedExpiries.forEach(expiry -> oracle.observeMoveExpiry(expiry, timestamp));
+            uncheckedExpiries.clear();
         } else if (minIntervalMillis == 0) {
             oracle.observeFeedStep(views.stream().map(FeedView::id).toList(), cursor.timestamp(), timestamp);
         }

@@ -58,10 +58,10 @@ public record EngineShape(
                 settings, coordinator, workerCount, threadCount, gatewayCount, bufferBytes, resizing, newStorage);
     }
 
-    /** Returns a cluster of up to 3 groups, or rarely a multi-hop one, because that costs several times as much. */
+    /** Returns a cluster of up to 3 groups, or rarely of 10 to 18, because that costs several times as much. */
     public static EngineShape createRandom(RandomGenerator random) {
         return random.nextInt(30) == 0
-                ? createMultiHop(random)
+                ? createLarge(random, 10, 18)
                 : createRandom(random, random.nextInt(1, 4), random.nextInt(8) == 0 ? 1 : 2);
     }
 
@@ -76,7 +76,16 @@ public record EngineShape(
 
     /** Returns a cluster that exchanges in several hops, and relays through trees. */
     public static EngineShape createMultiHop(RandomGenerator random) {
-        return createRandom(random, random.nextInt(14, 19), random.nextInt(1, 3));
+        return createLarge(random, 14, 18);
+    }
+
+    /** Returns a cluster of one of the largest sizes that exchange directly. */
+    public static EngineShape createLargeSingleHop(RandomGenerator random) {
+        return createLarge(random, 10, 13);
+    }
+
+    private static EngineShape createLarge(RandomGenerator random, int minGroupCount, int maxGroupCount) {
+        return createRandom(random, random.nextInt(minGroupCount, maxGroupCount + 1), random.nextInt(1, 3));
     }
 
     private static EngineShape createRandom(RandomGenerator random, int groupCount, int replicaCount) {

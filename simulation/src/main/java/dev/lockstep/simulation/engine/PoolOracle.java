@@ -68,6 +68,17 @@ final class PoolOracle {
                                         .moves()));
     }
 
+    /** Returns the timestamps after {@code fromTimestamp}, through {@code toTimestamp}, at which one of {@code viewIds} changes its pool. */
+    List<Long> listMoveTimestamps(List<Integer> viewIds, long fromTimestamp, long toTimestamp) {
+        return catalogs.subMap(fromTimestamp, false, toTimestamp, true).keySet().stream()
+                .filter(timestamp -> viewIds.stream()
+                        .anyMatch(viewId -> !getCatalog(timestamp)
+                                .getPlacement(viewId)
+                                .pool()
+                                .equals(getCatalog(timestamp - 1).getPlacement(viewId).pool())))
+                .toList();
+    }
+
     private boolean isComputed(long timestamp, List<Integer> viewIds) {
         return requireNonNull(poolsByTimestamp.get(timestamp))
                 .containsAll(getCatalog(timestamp).listPools(viewIds));

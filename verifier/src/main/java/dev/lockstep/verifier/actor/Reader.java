@@ -102,7 +102,7 @@ public final class Reader implements Actor {
                     context.findings().logMessage("%s took %s: %s".formatted(source, stopwatch, request));
                 }
             } catch (RequestException failure) {
-                recordRefusal(source, request, lowerTimestamp, failure);
+                recordRefusal(source, request, usesSql, lowerTimestamp, failure);
             }
         }
     }
@@ -148,9 +148,10 @@ public final class Reader implements Actor {
         lastTimestamp = Math.max(lastTimestamp, result.timestamp());
     }
 
-    private void recordRefusal(String source, ReadRequest request, long lowerTimestamp, RequestException failure)
+    private void recordRefusal(String source, ReadRequest request, boolean usesSql, long lowerTimestamp, RequestException failure)
             throws IOException, InterruptedException {
-        if (request.selections().stream().anyMatch(Selection::isPooled)
+        if ((mode == ReadRequest.Mode.AS_OF || usesSql)
+                && request.selections().stream().anyMatch(Selection::isPooled)
                 && String.valueOf(failure.getMessage()).contains("may break ties")) {
             context.findings().incrementCount("refused_reads_of_skipped_timestamps");
         } else if (mode == ReadRequest.Mode.AS_OF && COMPACTED_CODES.contains(failure.getCode())) {

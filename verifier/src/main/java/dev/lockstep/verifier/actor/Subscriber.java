@@ -138,15 +138,17 @@ public final class Subscriber implements Actor {
                 context.findings().incrementCount("refused_non_resumable_cursors");
                 return;
             }
-            if (String.valueOf(failure.getMessage()).contains("changed its pool")
-                    && request.selections().stream()
-                            .anyMatch(selection ->
-                                    context.history().hasFailed(selection.view().name()))) {
-                context.findings().incrementCount("feeds_ended_by_moves_during_errors");
-                return;
+            String description = source + " (" + failure.getMessage() + ")";
+            if (String.valueOf(failure.getMessage()).contains("changed its pool")) {
+                Observation.Expiry expiry = new Observation.Expiry(
+                        description,
+                        Retention.CURSORS,
+                        Math.max(lowerTimestamp, current.timestamp()),
+                        context.waitForStrictTimestamp(random));
+                context.history().recordObservation(new Observation.MoveExpiry(expiry, request.selections()));
+            } else {
+                context.recordExpiry(description, Retention.CURSORS, current.timestamp(), random);
             }
-            context.recordExpiry(
-                    source + " (" + failure.getMessage() + ")", Retention.CURSORS, current.timestamp(), random);
         }
     }
 

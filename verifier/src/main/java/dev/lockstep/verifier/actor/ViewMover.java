@@ -23,7 +23,7 @@ public final class ViewMover implements Actor {
     public void runStep() throws IOException, InterruptedException {
         Thread.sleep(random.nextLong(MAX_STEP_DELAY.toMillis()));
         String name = Selection.selectAll(context.pickView(random)).toPooled().relationName();
-        context.history().getPools().recordMove(name);
+        context.history().getPools().recordMove(name, context.history().getKnownTimestamp());
         try (SqlConnection connection = context.pickGateway(random).openSql(DDL_TIMEOUT)) {
             connection.executeStatement("ALTER MATERIALIZED VIEW %s SET (pool = '%s')"
                     .formatted(

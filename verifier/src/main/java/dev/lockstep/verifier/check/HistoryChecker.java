@@ -67,7 +67,7 @@ public final class HistoryChecker {
             mirrors.put(table.name(), mirror);
         }
         this.reference = new ReferenceViews(schema.views(), findings);
-        this.observationChecker = new ObservationChecker(reference, history.getFilteredResults(), findings);
+        this.observationChecker = new ObservationChecker(reference, history.getFilteredResults(), history.getPools(), findings);
         this.sqlWriteChecker = new SqlWriteChecker(findings);
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.verifier.check;
 import dev.lockstep.verifier.history.FilteredResults;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Observation;
+import dev.lockstep.verifier.history.PoolHistory;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.Retention;
 import dev.lockstep.verifier.model.Digest;
@@ -10,6 +11,7 @@ import dev.lockstep.verifier.model.Selection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** Compares what readers and subscribers saw with the reference feed at the same timestamp. */
 final class ObservationChecker {
@@ -18,9 +20,11 @@ final class ObservationChecker {
 
     private final NavigableMap<Long, List<ReferenceViews.ViewState>> timeline;
     private final FilteredResults filteredResults;
+    private final PoolHistory pools;
     private final Findings findings;
 
-    ObservationChecker(ReferenceViews reference, FilteredResults filteredResults, Findings findings) {
+    ObservationChecker(ReferenceViews reference, FilteredResults filteredResults, PoolHistory pools, Findings findings) {
+        this.pools = pools;
         this.filteredResults = filteredResults;
         this.timeline = reference.getTimeline();
         this.findings = findings;
@@ -31,6 +35,7 @@ final class ObservationChecker {
             case Observation.Contents contents -> checkContents(contents);
             case Observation.Succession succession -> checkSuccession(succession);
             case Observation.Expiry expiry -> checkExpiry(expiry);
+            case Observation.MoveExpiry expiry -> checkMoveExpiry(expiry.expiry(), expiry.selections());
             case Observation.Failure failure -> checkFailure(failure);
         }
     }
@@ -105,6 +110,29 @@ final class ObservationChecker {
                                     expiry.retention().getMillis()));
         }
         findings.incrementCount(isCursor ? "expired_cursors" : "expired_reads");
+    }
+
+    /** A move ends a feed only if one of its views is in error at the handover, or too many moves have followed its cursor. */
+    private void checkMoveExpiry(Observation.Expiry expiry, List<Selection> selections) {
+        long cursor = expiry.requestedTimestamp();
+        List<String> pooledNames = selections.stream()
+                .filter(Selection::isPooled)
+                .map(Selection::relationName)
+                .toList();
+        LongPredicate isHandoverInError = timestamp -> {
+            Long next = timeline.higherKey(timestamp);
+            return next != null
+                    && hasFailedView(selections, timestamp, timestamp)
+                    && pooledNames.stream().anyMatch(name -> pools.mayHaveMoved(name, timestamp, next));
+        };
+        if (timeline.subMap(cursor, Math.max(cursor, expiry.timestamp())).keySet().stream()
+                .anyMatch(isHandoverInError::test)) {
+            findings.incrementCount("feeds_ended_by_moves_during_errors");
+        } else if (pooledNames.stream().anyMatch(name -> pools.mayExceedRetainedMoves(name, cursor))) {
+            findings.incrementCount("cursors_before_retained_moves");
+        } else {
+            checkExpiry(expiry);
+        }
     }
 
     private long sumOutageMillis(Observation.Expiry expiry) {

@@ -32,6 +32,19 @@ public sealed interface Observation {
      */
     record Expiry(String source, Retention retention, long requestedTimestamp, long timestamp) implements Observation {}
 
+    /** An expiry of a feed of {@code selections} that the gateway has attributed to the move of a view. */
+    record MoveExpiry(Expiry expiry, List<Selection> selections) implements Observation {
+        @Override
+        public String source() {
+            return expiry.source();
+        }
+
+        @Override
+        public long timestamp() {
+            return expiry.timestamp();
+        }
+    }
+
     /** A read that failed for good, so one of its views must be in error between the two timestamps. */
     record Failure(String source, long lowerTimestamp, long timestamp, List<Selection> selections, String message)
             implements Observation {}

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +28,14 @@ public final class PoolHistory {
 
     private record FeedStep(Observation.Succession succession, List<String> viewNames) {}
 
+    /** See docs/pools.md. */
+    private static final int RETAINED_MOVE_COUNT = 15;
+
     private final Findings findings;
+
+    /** By view name, the newest known timestamp at the start of each of its latest moves. */
+    private final Map<String, Deque<Long>> moveTimestampsByView = new HashMap<>();
+
     private final Map<String, NavigableSet<Long>> timestampsByPool = new HashMap<>();
     private final Map<String, RangeMap<Long, String>> poolsByView = new HashMap<>();
     private final Queue<FeedStep> uncheckedSteps =
@@ -58,8 +67,25 @@ public final class PoolHistory {
     }
 
     /** Must precede the statement, because a view can leave its pool and return between two samples. */
-    public synchronized void recordMove(String viewName) {
+    public synchronized void recordMove(String viewName, long knownTimestamp) {
         movedNames.add(viewName);
+        Deque<Long> timestamps = moveTimestampsByView.computeIfAbsent(viewName, _ -> new ArrayDeque<>());
+        timestamps.add(knownTimestamp);
+        if (timestamps.size() > RETAINED_MOVE_COUNT) {
+            timestamps.remove();
+        }
+    }
+
+    /** Returns false if the view has certainly had the same pool at two consecutive timestamps. */
+    public synchronized boolean mayHaveMoved(String viewName, long previousTimestamp, long timestamp) {
+        String previousPool = getPools(viewName).get(previousTimestamp);
+        return previousPool == null || !previousPool.equals(getPools(viewName).get(timestamp));
+    }
+
+    /** Returns whether more moves may have followed {@code timestamp} than a cursor survives. One of them may have begun before it. */
+    public synchronized boolean mayExceedRetainedMoves(String viewName, long timestamp) {
+        Deque<Long> timestamps = moveTimestampsByView.get(viewName);
+        return timestamps != null && timestamps.size() == RETAINED_MOVE_COUNT && timestamps.element() >= timestamp;
     }
 
     /** Each sample must begin after the previous one was recorded. */

@@ -20,6 +20,7 @@ import dev.lockstep.verifier.history.FeedState;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.History;
 import dev.lockstep.verifier.history.Observation;
+import dev.lockstep.verifier.history.PoolHistory;
 import dev.lockstep.verifier.history.Position;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.Retention;
@@ -48,6 +49,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test alters a valid history in one way, and expects the matching violation. */
@@ -338,6 +340,32 @@ final class HistoryCheckerTest {
         acknowledgeTransaction(40, 0, List.of(createAdd("1", "0.01")));
         publishRows(40, Map.of());
         assertViolations(ATOMIC_DURABLE_COMMITS);
+    }
+
+    /** The view is in error at timestamp 20 only. */
+    @ParameterizedTest
+    @CsvSource({"10, 30, 1, true", "20, 30, 1, true", "30, 40, 1, false", "10, 40, 1, false", "30, 40, 14, false", "30, 40, 15, true"})
+    void acceptsAnExpiryByAMoveOnlyInAnErrorOrBeyondTheRetainedMoves(
+            long cursor, long moveTimestamp, int moveCount, boolean isAccepted) throws InterruptedException {
+        Selection pooled = Selection.selectAll(amounts).toPooled();
+        history.recordReferenceEvent(new FeedEvent(20, "", true, Map.of(), Set.of(amounts.name())));
+        publishRows(30, Map.of());
+        publishRows(40, Map.of());
+        for (long timestamp = 10; timestamp <= 40; timestamp += 10) {
+            history.getPools()
+                    .recordPlacements(new PoolHistory.Placements(
+                            timestamp,
+                            timestamp,
+                            Map.of(pooled.relationName(), timestamp < moveTimestamp ? "default" : "risk")));
+        }
+        for (int index = 0; index < moveCount; index++) {
+            history.getPools().recordMove(pooled.relationName(), moveTimestamp - 10);
+        }
+
+        history.recordObservation(new Observation.MoveExpiry(
+                new Observation.Expiry("feed", Retention.CURSORS, cursor, 40), List.of(pooled)));
+
+        assertThat(checkHistory()).isEqualTo(isAccepted ? List.of() : List.of(EXACTLY_ONCE_FEEDS));
     }
 
     @Test

@@ -43,7 +43,7 @@ final class PoolHistoryTest {
     @ParameterizedTest
     @CsvSource({"20, 0", "30, 0", "50, 1"})
     void requiresTheTimestampsOfAllPoolsDuringAMove(long timestamp, long expectedCount) {
-        history.recordMove("plain");
+        history.recordMove("plain", 5);
         recordPlacements(50);
         history.recordSuccession(new Observation.Succession("feed", 10, timestamp), List.of("plain"));
         assertThat(findings.getViolationCount()).isEqualTo(expectedCount);
