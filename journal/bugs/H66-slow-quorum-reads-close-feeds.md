@@ -26,3 +26,5 @@ unexplained disconnect. The bound on revocations is unchanged, because it holds 
 
 **Check of the fix.** In an independent model-run test on real processes, with slow fsyncs, cut links and paused nodes, no HTTP or Java feed skipped or reordered an event, and 5 s after a cut a revoked or dropped user's
 stalled feed delivered only about 4 MB, the size of the socket buffers. The gateway's tests and `GatewayPartitionTest` still pass if the leader's probes are not counted, or if the login's quorum read counts towards its timeout.
+
+**Still open.** The bound of 5 s on a pause in publication is an expected failure again ([T402](T402-bound-on-a-publication-pause.md)).

@@ -17,13 +17,15 @@ final class VerifyIT {
 
     @Test
     void keepsEveryPromiseUnderFaultsWithAPool() throws IOException, InterruptedException {
-        assertThat(verifyUnderFaults(" --pool risk=1").fieldNames()).toIterable().contains("view_moves");
+        assertThat(verifyUnderFaults(" --pool risk=1").fieldNames())
+                .toIterable()
+                .contains("view_moves");
     }
 
     /** Returns the counts of the report. */
     private static JsonNode verifyUnderFaults(String poolOption) throws IOException, InterruptedException {
-        JsonNode report = CHECKOUT.runForJson(
-                "verify --duration 60s --rate 2000 --clients 3 --workers 4 --node-option threads=1"
+        JsonNode report =
+                CHECKOUT.runForJson("verify --duration 60s --rate 2000 --clients 3 --workers 4 --node-option threads=1"
                         + " --faults kill,pause,old_disk,group_loss,full_restart,restore" + poolOption);
 
         assertThat(report.get("violations")).isEmpty();

@@ -16,7 +16,7 @@ final class LateDuplicateKeyTest {
     private final EmbeddedBackend backend = new EmbeddedBackend(2);
 
     @Test
-    @KnownBug(id = "R16", failure = "the outcomes of the INSERT and the COMMIT.*but was: \"ok, 23505\"")
+    @KnownBug(id = "R721", failure = "the outcomes of the INSERT and the COMMIT.*but was: \"ok, 23505\"")
     void reportsADuplicateKeyAtItsStatement() {
         SqlSession session = backend.openSession();
         runScript(session, "CREATE TABLE notes (id integer PRIMARY KEY, body text)");

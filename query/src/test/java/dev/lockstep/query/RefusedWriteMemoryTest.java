@@ -3,16 +3,16 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.core.WorkBudget;
-import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.write.LockHistory;
 import dev.lockstep.dataflow.write.WriteVote;
 import dev.lockstep.state.StateStore;
-import java.util.List;
+import dev.lockstep.state.memory.MemoryBudget;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,8 +34,11 @@ final class RefusedWriteMemoryTest {
             tables.setCatalogs(List.of(backend.getCachedCatalog()));
             store.beginStep(1);
             for (int firstId = 0; firstId < ROW_COUNT; firstId += SEGMENT_ROW_COUNT) {
-                voteOnScript(backend, tables, "INSERT INTO docs SELECT n, n, lpad(n::text, 1000, '.') FROM generate_series(%d, %d) n"
-                        .formatted(firstId, firstId + SEGMENT_ROW_COUNT - 1));
+                voteOnScript(
+                        backend,
+                        tables,
+                        "INSERT INTO docs SELECT n, n, lpad(n::text, 1000, '.') FROM generate_series(%d, %d) n"
+                                .formatted(firstId, firstId + SEGMENT_ROW_COUNT - 1));
                 tables.apply(_ -> {});
             }
             long stateBytes = budget.getStateBytes();

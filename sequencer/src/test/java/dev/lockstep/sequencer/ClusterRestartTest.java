@@ -26,7 +26,7 @@ class ClusterRestartTest {
 
     /** A start that discards sequence 2 would be a worse bug, so sequence 3 must be accepted. */
     @Test
-    @KnownBug(id = "R16", failure = "older than the state of nodes=.*--discard-after")
+    @KnownBug(id = "R720", failure = "older than the state of nodes=.*--discard-after")
     void startsOnOldSequencerDirectoriesWithoutLosingATransaction() {
         Map<SimulatedNode, SimulatedDisk.Snapshot> backup = Maps.toMap(
                 cluster.sequencerMachines, machine -> machine.getDisk().takeSnapshot());
@@ -39,7 +39,7 @@ class ClusterRestartTest {
     }
 
     @Test
-    @KnownBug(id = "R16", failure = "the data directory belongs to cluster-")
+    @KnownBug(id = "R720", failure = "the data directory belongs to cluster-")
     void startsWithALogNodeOnAnotherClustersDirectory() {
         TestCluster other = new TestCluster(2, 3);
         other.submitEntry(other.createEntry("producer", 1, 1, 0));

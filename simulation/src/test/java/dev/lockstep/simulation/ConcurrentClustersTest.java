@@ -13,6 +13,7 @@ import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.SchemaChanger;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +72,26 @@ class ConcurrentClustersTest {
             second.runUntil(read::isDone, TIMEOUT);
 
             assertThat(LockstepException.from(read.exceptionNow()).getCode()).isEqualTo(ErrorCode.HISTORY_MISMATCH);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "W24", failure = "the other cluster's min_timestamp is accepted")
+    void refusesANumericMinTimestampOfTheOtherCluster() {
+        Simulation first = new Simulation(1);
+        Simulation second = new Simulation(2);
+        EngineCluster firstEngine = createCluster(first);
+        EngineCluster secondEngine = createCluster(second);
+        try (SimulatedCluster _ = firstEngine.getCluster();
+                SimulatedCluster _ = secondEngine.getCluster()) {
+            long timestamp = createView(first, firstEngine).getPublishedTimestamp();
+            Gateway gateway = createView(second, secondEngine);
+            second.runUntil(() -> gateway.getPublishedTimestamp() > timestamp, TIMEOUT);
+
+            CompletableFuture<Snapshot> read = gateway.acquireSnapshot(new ReadOptions(null, null, timestamp));
+            second.runUntil(read::isDone, TIMEOUT);
+
+            assertThat(read).as("the other cluster's min_timestamp is accepted").isCompletedExceptionally();
         }
     }
 

@@ -10,6 +10,7 @@ import dev.lockstep.simulation.cluster.EnvironmentDecorator;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
@@ -121,6 +122,24 @@ class GatewayPartitionTest {
         }
     }
 
+    @Test
+    @KnownBug(id = "H66", failure = "the longest time since a publication")
+    void publishesWithin5SecondsWhenTheGatewaysMessagesBecomeSlow() {
+        try (SimulatedCluster _ = engine.getCluster()) {
+            assertPublishesWithin5Seconds(startDelayedGateway(Duration.ofSeconds(2), Duration.ZERO), 10);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "H66", failure = "the longest time since a publication")
+    void publishesWithin5SecondsWhenTheSequencersDisksBecomeSlow() {
+        try (SimulatedCluster cluster = engine.getCluster()) {
+            Gateway gateway = startDelayedGateway(Duration.ZERO, Duration.ZERO);
+            cluster.getNodes(NodeRole.SEQUENCER).forEach(node -> node.getDisk().setLatency(Duration.ofMillis(1300)));
+            assertPublishesWithin5Seconds(gateway, 60);
+        }
+    }
+
     /** A Java client moves to another gateway once the reported outage exceeds 1 s. */
     @Test
     void reportsNoOutageWhenTheSequencersDisksBecomeSlow() {
@@ -153,6 +172,12 @@ class GatewayPartitionTest {
                     .map(gateway -> gateway.getOutageMillis() > 1000)
                     .containsExactlyInAnyOrder(true, false);
         }
+    }
+
+    private void assertPublishesWithin5Seconds(Gateway gateway, int durationSeconds) {
+        assertThat(sampleMaximum(gateway::getStallMillis, durationSeconds))
+                .as("the longest time since a publication")
+                .isLessThan(5000);
     }
 
     private long sampleMaximum(LongSupplier value, int durationSeconds) {

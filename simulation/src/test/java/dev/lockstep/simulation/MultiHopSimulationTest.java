@@ -19,6 +19,8 @@ class MultiHopSimulationTest {
         Seeds.assertSeedsPass(
                 2,
                 simulation -> new EngineWorkload(
-                        simulation, EnvironmentDecorator.NONE, EngineShape.createLargeSingleHop(simulation.getRandom())));
+                        simulation,
+                        EnvironmentDecorator.NONE,
+                        EngineShape.createLargeSingleHop(simulation.getRandom())));
     }
 }

@@ -78,7 +78,7 @@ class ReadAvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "R16", failure = "the state of the bounded read after 50 ms")
+    @KnownBug(id = "R723", failure = "the state of the bounded read after 50 ms")
     void refusesAnUnpublishedMinTimestampWithoutWaiting() {
         checkRefusedAtOnce(gateway.getPublishedTimestamp() + 500);
     }
@@ -95,7 +95,7 @@ class ReadAvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "R16", failure = "the longest interval between the feed's cursors")
+    @KnownBug(id = "R724", failure = "the longest interval between the feed's cursors")
     void advancesAFeedEvery250MillisecondsDuringALongTimestamp() {
         RecordingSink sink = openFeed("ratio");
         assertThat(measureMaxIntervalMillis(sink)).isLessThanOrEqualTo(250);

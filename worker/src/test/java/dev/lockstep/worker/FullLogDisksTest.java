@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
@@ -25,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +105,24 @@ class FullLogDisksTest {
 
     @Test
     void checkpointsAgainAfterTheRowsOfAJoinAreDeleted() {
+        verifyCheckpointAfterDeletion(FullLogDisksTest::truncateDocuments, FREE_BYTES);
+    }
+
+    @Test
+    @KnownBug(id = "H132", failure = "the checkpoint after the deletion")
+    void checkpointsAgainAfterHalfOfTheRowsOfAJoinAreDeleted() {
+        Expression predicate = Calls.bind(
+                ScalarFunction.LESS,
+                new Expression.ColumnReference(0, DataType.BIGINT),
+                new Expression.Literal(ROW_COUNT / 2L, DataType.BIGINT));
+        verifyCheckpointAfterDeletion(
+                cluster -> cluster.waitFor(cluster.getClient()
+                        .submitChanges((catalog, builder) -> builder.addChange(ChangeShape.forDeleteWhere(
+                                catalog.getTable("documents").definition(), predicate)))),
+                FREE_BYTES);
+    }
+
+    private static void verifyCheckpointAfterDeletion(Consumer<TestCluster> deletion, long freeBytes) {
         WorkerConfiguration worker = TestCluster.WORKER.withStorage(new StorageOptions(1, Long.MAX_VALUE));
         try (TestCluster cluster = new TestCluster(1, 2, worker, TestCluster.COORDINATOR)) {
             cluster.changeCatalog("""
@@ -111,13 +134,15 @@ class FullLogDisksTest {
             cluster.runForSeconds(STALL_SECONDS);
             cluster.getClient().stopTraffic();
             waitForCheckpoint(cluster);
-            truncateDocuments(cluster);
-            long truncationTimestamp = cluster.getClient().getAcknowledgedTimestamp();
+            deletion.accept(cluster);
+            long deletionTimestamp = cluster.getClient().getAcknowledgedTimestamp();
 
-            limitFreeBytes(cluster, FREE_BYTES);
+            limitFreeBytes(cluster, freeBytes);
             cluster.runForSeconds(STALL_SECONDS);
 
-            assertThat(cluster.getStatus().checkpointTimestamp()).isGreaterThan(truncationTimestamp);
+            assertThat(cluster.getStatus().checkpointTimestamp())
+                    .as("the checkpoint after the deletion")
+                    .isGreaterThan(deletionTimestamp);
             restartWorkers(cluster);
             cluster.verifyResults();
         }

@@ -133,7 +133,7 @@ class InterruptedRescalingTest {
     }
 
     @Test
-    @KnownBug(id = "H22", failure = "the group count after 50 s")
+    @KnownBug(id = "H22b", failure = "the group count after 50 s")
     void finishesWithWorkersThatAreSlowerThanTheInput() {
         startGrowth(Duration.ofMillis(100));
 

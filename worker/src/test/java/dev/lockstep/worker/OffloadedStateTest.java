@@ -11,6 +11,7 @@ import dev.lockstep.core.TextWords;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
@@ -188,6 +189,29 @@ class OffloadedStateTest {
         cluster.getWorkers().forEach(node -> cluster.restartWorker(node, WORKER.withStorage(new StorageOptions(1, 0))));
         cluster.runForSeconds(8);
         verifyNotes();
+    }
+
+    @Test
+    @KnownBug(id = "R122", failure = "the stall of other views by a lookup without a cache")
+    void publishesOtherViewsWhileAJoinReadsOldRowsFromLogNodes() {
+        insertNotes("");
+        cluster.runForSeconds(12);
+        cluster.getWorkers().forEach(node -> cluster.restartWorker(node, WORKER.withStorage(new StorageOptions(1, 0))));
+        cluster.runForSeconds(8);
+        cluster.getLogNodes().forEach(node -> node.getDisk().setLatency(Duration.ofMillis(300)));
+        cluster.runForSeconds(5);
+        cluster.getClient().resetMaxStall();
+        cluster.runForSeconds(5);
+        long usualStallMillis = cluster.getClient().getMaxStallMillis();
+
+        cluster.getClient()
+                .submitChanges((catalog, builder) -> builder.addChange(
+                        ChangeShape.forInsert(catalog.getTable("labels").definition()), 7, 70));
+        cluster.runForSeconds(5);
+
+        assertThat(cluster.getClient().getMaxStallMillis())
+                .as("the stall of other views by a lookup without a cache")
+                .isLessThan(usualStallMillis + 100);
     }
 
     private void verifyNotes() {

@@ -51,7 +51,7 @@ class SharedHeapBudgetTest {
     }
 
     @Test
-    @KnownBug(id = "H22", failure = "the generations after the reloads")
+    @KnownBug(id = "H22b", failure = "the generations after the reloads")
     void keepsThePendingLayout() {
         runGrowth((cluster, generation) -> assertThat(
                         cluster.getGenerations(cluster.getWorkers().getFirst()))

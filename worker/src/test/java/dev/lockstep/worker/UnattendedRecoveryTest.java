@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** The open cases in which the workers do not recover without an operator. */
 class UnattendedRecoveryTest {
     @Test
-    @KnownBug(id = "R16", failure = "the errors after the cause is removed.*max_join_rows=8000")
+    @KnownBug(id = "R722", failure = "the errors after the cause is removed.*max_join_rows=8000")
     void resumesASuspendedViewAfterItsCauseIsRemoved() {
         WorkerConfiguration limited = TestCluster.WORKER.withDataflow(new DataflowOptions(
                 new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, 8_000), 32, SemanticsVersion.CURRENT));

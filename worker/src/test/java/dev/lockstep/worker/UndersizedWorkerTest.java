@@ -131,7 +131,7 @@ class UndersizedWorkerTest {
     }
 
     @Test
-    @KnownBug(id = "H22", failure = "the group count with one replica")
+    @KnownBug(id = "H22a", failure = "the group count with one replica")
     void growsOntoItWithOneReplica() {
         restartWithOneReplica();
         cluster.addWorker(UNDERSIZED);
@@ -144,7 +144,7 @@ class UndersizedWorkerTest {
     }
 
     @Test
-    @KnownBug(id = "H22", failure = "(?s)the state of the last adequate worker.*DRAINING")
+    @KnownBug(id = "H22a", failure = "(?s)the state of the last adequate worker.*DRAINING")
     void drainsTheLastWorkerThatComputesTheViewWithoutASuccessor() {
         SimulatedNode leaving = drainLastAdequateWorker();
 
@@ -154,7 +154,7 @@ class UndersizedWorkerTest {
     }
 
     @Test
-    @KnownBug(id = "H22", failure = "the samples in which the undersized worker serves")
+    @KnownBug(id = "H22a", failure = "the samples in which the undersized worker serves")
     void keepsTwoReplicasWithoutASpare() {
         SimulatedNode undersized = cluster.getWorkers().getFirst();
         cluster.restartWorker(undersized, UNDERSIZED);

@@ -201,8 +201,8 @@ final class BankOracle {
                         pools.listMoveTimestamps(expiry.viewIds, expiry.cursor, laterTimestamp).stream()
                                 .map(states::lowerKey)
                                 .anyMatch(handover -> expiry.selections.stream()
-                                        .anyMatch(selection ->
-                                                evaluateRows(selection, handover).equals(RowMultiset.ERROR))),
+                                        .anyMatch(selection -> evaluateRows(selection, handover)
+                                                .equals(RowMultiset.ERROR))),
                         "%s, but no view was in error at a move through timestamp=%d",
                         expiry,
                         laterTimestamp));

@@ -75,7 +75,9 @@ final class PoolOracle {
                         .anyMatch(viewId -> !getCatalog(timestamp)
                                 .getPlacement(viewId)
                                 .pool()
-                                .equals(getCatalog(timestamp - 1).getPlacement(viewId).pool())))
+                                .equals(getCatalog(timestamp - 1)
+                                        .getPlacement(viewId)
+                                        .pool())))
                 .toList();
     }
 

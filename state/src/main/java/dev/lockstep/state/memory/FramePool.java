@@ -3,8 +3,8 @@ package dev.lockstep.state.memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's write-back cache of spilled pages of 4 KB, with clock eviction. It starts with one huge page of frames, and grows

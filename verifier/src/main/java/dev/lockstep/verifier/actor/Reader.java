@@ -148,7 +148,8 @@ public final class Reader implements Actor {
         lastTimestamp = Math.max(lastTimestamp, result.timestamp());
     }
 
-    private void recordRefusal(String source, ReadRequest request, boolean usesSql, long lowerTimestamp, RequestException failure)
+    private void recordRefusal(
+            String source, ReadRequest request, boolean usesSql, long lowerTimestamp, RequestException failure)
             throws IOException, InterruptedException {
         if ((mode == ReadRequest.Mode.AS_OF || usesSql)
                 && request.selections().stream().anyMatch(Selection::isPooled)

@@ -67,7 +67,8 @@ public final class HistoryChecker {
             mirrors.put(table.name(), mirror);
         }
         this.reference = new ReferenceViews(schema.views(), findings);
-        this.observationChecker = new ObservationChecker(reference, history.getFilteredResults(), history.getPools(), findings);
+        this.observationChecker =
+                new ObservationChecker(reference, history.getFilteredResults(), history.getPools(), findings);
         this.sqlWriteChecker = new SqlWriteChecker(findings);
     }
 

@@ -23,7 +23,8 @@ final class ObservationChecker {
     private final PoolHistory pools;
     private final Findings findings;
 
-    ObservationChecker(ReferenceViews reference, FilteredResults filteredResults, PoolHistory pools, Findings findings) {
+    ObservationChecker(
+            ReferenceViews reference, FilteredResults filteredResults, PoolHistory pools, Findings findings) {
         this.pools = pools;
         this.filteredResults = filteredResults;
         this.timeline = reference.getTimeline();

@@ -344,7 +344,14 @@ final class HistoryCheckerTest {
 
     /** The view is in error at timestamp 20 only. */
     @ParameterizedTest
-    @CsvSource({"10, 30, 1, true", "20, 30, 1, true", "30, 40, 1, false", "10, 40, 1, false", "30, 40, 14, false", "30, 40, 15, true"})
+    @CsvSource({
+        "10, 30, 1, true",
+        "20, 30, 1, true",
+        "30, 40, 1, false",
+        "10, 40, 1, false",
+        "30, 40, 14, false",
+        "30, 40, 15, true"
+    })
     void acceptsAnExpiryByAMoveOnlyInAnErrorOrBeyondTheRetainedMoves(
             long cursor, long moveTimestamp, int moveCount, boolean isAccepted) throws InterruptedException {
         Selection pooled = Selection.selectAll(amounts).toPooled();
