@@ -14,7 +14,6 @@ attempt of a commit with DDL must replace the same tables as the first binding. 
 
 **Attempts.** Refusing every commit whose copied table was replaced would also refuse plain copies beside a reload, and every recovery of a dropped table.
 
-**Cost.** A block that restores rows from its first query's `AS OF` over newer ones must repeat that `AS OF` on the copy. Named snapshots have no lookups by a list of keys, so
-there a statement that names keys is compared with the whole table, and conflicts more often than necessary.
+**Cost.** A block that restores rows from its first query's `AS OF` over newer ones must repeat that `AS OF` on the copy.
 
 **Tests.** `BindingConflictTest.destroysNoTableThatHasReplacedACopiedOne` and the two tests after it, `AsOfCopyTest.guardsACopyUnlessItHasItsOwnAsOf`, `RandomInterleavingTest`.

@@ -7,7 +7,7 @@
 **Cause.** The query was bound against the pending catalog. The comparison with the snapshot was skipped for equal versions, and a catalog with restored relations has the newest
 version.
 
-**Fix.** A query at an `AS OF` snapshot is bound there first. Only if that fails does it use the names of the transaction's DDL, and the comparison has no shortcut. One transaction
+**Fix.** A query at an `AS OF` snapshot is bound there, also after DDL; see [W590](W590-as-of-falls-back-to-own-names.md). The comparison of other queries has no shortcut. One transaction
 can now recover several dropped tables.
 
 **Tests.** `AsOfCopyTest.readsTheDefinitionsOfItsTimestampAfterOwnDdl`.

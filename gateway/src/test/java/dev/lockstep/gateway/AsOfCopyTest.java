@@ -65,9 +65,52 @@ class AsOfCopyTest {
             assertThatThrownBy(() -> execute(copy.formatted(removal))).hasMessageContaining("could not serialize");
         }
 
-        execute(copy.formatted("; DELETE FROM @ WHERE amount = 10"));
+        execute(copy.formatted("; DELETE FROM @ WHERE id = 1"));
         execute(copy.formatted("AS OF #; DELETE FROM @"));
         assertThat(query("TABLE @")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resolvesNoNameOfItsQueryByOwnDdl(boolean isNamed) {
+        createTables(isNamed);
+
+        assertThatThrownBy(() -> execute("""
+                        ALTER TABLE @ RENAME TO @_old; ALTER TABLE @_archive RENAME TO @;
+                        SELECT * FROM @, @_old AS OF #""")).hasMessageContaining("_old\" does not exist");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void guardsASourceThatWasRenamedAndRewritten(boolean isNamed) {
+        createTables(isNamed);
+        execute("ALTER TABLE @ RENAME TO @_new; ALTER TABLE @_new ALTER id TYPE text");
+
+        assertThatThrownBy(
+                        () -> execute(
+                                "BEGIN; TABLE @_plain AS OF #; INSERT INTO @_archive (amount) TABLE @_plain; DELETE FROM @_new; COMMIT"))
+                .hasMessageContaining("was replaced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void comparesOnlyTheKeysThatARemovalNames(boolean isNamed) {
+        execute("""
+                CREATE TABLE @_rates (rate int, code text, day date, size numeric(20,2), PRIMARY KEY (day, code, size));
+                INSERT INTO @_rates VALUES
+                    (1, 'a code that needs a handle', '2027-01-01', 1), (2, 'USD', '2027-01-02', 1), (3, 'USD', '2027-01-01', 1)""");
+        createTables(isNamed);
+        execute("UPDATE @_rates SET rate = 4 WHERE rate = 3");
+        String script = """
+                BEGIN; TABLE @ AS OF #; INSERT INTO @_archive SELECT rate FROM @_rates;
+                INSERT INTO @_rates VALUES (0, 'a code that needs a handle', '2027-01-01', 1), (0, 'USD', '%s', 1)
+                    ON CONFLICT (day, code, size) DO UPDATE SET rate = 0;
+                COMMIT""";
+
+        assertThatThrownBy(() -> execute(script.formatted("2027-01-01"))).hasMessageContaining("could not serialize");
+        execute(script.formatted("2027-01-02"));
+
+        assertThat(query("SELECT sum(rate) FROM @_rates")).containsExactly(List.of(4L));
     }
 
     private void createTables(boolean isNamed) {

@@ -80,9 +80,11 @@ record SnapshotBinder(
             Snapshot snapshot = transaction.acquireSnapshot(query, options);
             long version = snapshot.catalog().getVersion();
             Statement rebound = statement;
-            if (pendingCatalog != null) {
-                rebound = rebindPendingQuery(statement, pendingCatalog, snapshot);
-            } else if (snapshot.stored() != null || (snapshot.isAsOf() && version >= boundVersion)) {
+            if (pendingCatalog != null && !hasNamesOf(snapshot)) {
+                checkPendingQuery(statement, pendingCatalog, snapshot);
+            } else if (pendingCatalog != null
+                    || snapshot.stored() != null
+                    || (snapshot.isAsOf() && version >= boundVersion)) {
                 // Its catalog also has the tables that were dropped since.
                 rebound = bindAt(snapshot);
             } else if (version < boundVersion) {
@@ -174,29 +176,20 @@ record SnapshotBinder(
         }
     }
 
-    /** Binds a query that follows DDL. Unless AS OF resolves its names, they are those of the DDL, and must have the same meaning at {@code snapshot}. */
-    private Statement rebindPendingQuery(Statement statement, PendingCatalog pendingCatalog, Snapshot snapshot) {
-        Statement rebound = statement;
-        if (snapshot.isAsOf()) {
-            Statement earlier = tryBindAt(snapshot, true);
-            if (earlier != null) {
-                return earlier;
-            }
-            rebound = binder.bind(pendingCatalog, parsed, values);
-        }
+    /** Throws unless a query that is bound against a pending catalog has the same meaning at {@code snapshot}. */
+    private void checkPendingQuery(Statement statement, PendingCatalog pendingCatalog, Snapshot snapshot) {
         binder.getLastAccessCheck().run();
         for (Grant grant : binder.getLastGrants()) {
-            if (!(rebound instanceof Statement.InsertSelect insert
+            if (!(statement instanceof Statement.InsertSelect insert
                     && insert.table().id() == grant.relationId())) {
                 pendingCatalog.checkUnchanged(grant.relationId(), snapshot.catalog());
             }
         }
         for (int relationId : LogicalPlans.getScannedRelationIds(
-                requireNonNull(findQuery(rebound)).plan())) {
+                requireNonNull(findQuery(statement)).plan())) {
             transaction.checkCommitted(relationId);
             pendingCatalog.checkUnchanged(relationId, snapshot.catalog());
         }
-        return rebound;
     }
 
     private Statement bindAt(Snapshot snapshot) {

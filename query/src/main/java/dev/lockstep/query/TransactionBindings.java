@@ -96,7 +96,7 @@ final class TransactionBindings {
 
     /**
      * Throws a conflict if the transaction destroys rows of {@code destroyed}, which may have replaced a table that was copied at {@code source}. Their
-     * rows cannot be compared. A retry with AS OF would read the same tables, so then only an equal name counts.
+     * rows cannot be compared. A retry with AS OF would read the same tables, so then only an equal name or a rewrite counts.
      */
     void checkNoSuccessor(CatalogTable destroyed, Catalog committed, Snapshot source) {
         if (copiedTables.containsKey(destroyed.id())) {
@@ -105,6 +105,7 @@ final class TransactionBindings {
         for (CatalogTable copied : copiedTables.values()) {
             CatalogRelation current = committed.findRelation(copied.id());
             if (copied.name().equals(destroyed.name())
+                    || copied.getOriginalId() == destroyed.getOriginalId()
                     || (!source.isAsOf() && (current == null || !current.name().equals(copied.name())))) {
                 throw WriteFailure.forConflict(
                                 "table \"%s\" was replaced after timestamp=%d, at which the transaction has copied it"

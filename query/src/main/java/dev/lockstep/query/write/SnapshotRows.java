@@ -66,12 +66,22 @@ final class SnapshotRows implements StoredRows {
 
     @Override
     public void lookUpRows(Batch keys, ValuePool keyPool, RowConsumer consumer) {
-        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, false, keyPool), List.of(Expressions.TRUE), consumer);
+        readRows(
+                Expressions.TRUE,
+                ReadRequest.encodeKeys(keys, false, keyPool),
+                new KeyFilter(table, keys, keyPool),
+                List.of(Expressions.TRUE),
+                consumer);
     }
 
     @Override
     public void lookUpTrimmedKeys(Batch keys, ValuePool keyPool, RowConsumer consumer) {
-        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, true, keyPool), List.of(Expressions.TRUE), consumer);
+        readRows(
+                Expressions.TRUE,
+                ReadRequest.encodeKeys(keys, true, keyPool),
+                null,
+                List.of(Expressions.TRUE),
+                consumer);
     }
 
     /**
@@ -93,7 +103,7 @@ final class SnapshotRows implements StoredRows {
                 assignedColumns.set(assignment.columnIndex());
             }
         }
-        readRows(Expressions.or(predicates), null, Lists.transform(rules, RowRule::predicate), consumer);
+        readRows(Expressions.or(predicates), null, null, Lists.transform(rules, RowRule::predicate), consumer);
     }
 
     @Override
@@ -116,7 +126,11 @@ final class SnapshotRows implements StoredRows {
 
     /** Passes on rows that have their key, and NULL elsewhere unless {@link #readsValues}. Only those that one of the {@code predicates} selects may be changed. */
     private void readRows(
-            Expression filter, byte @Nullable [] keys, List<Expression> predicates, RowConsumer consumer) {
+            Expression filter,
+            byte @Nullable [] keys,
+            @Nullable KeyFilter keyFilter,
+            List<Expression> predicates,
+            RowConsumer consumer) {
         if (context.isUncommitted(table.id())) {
             return;
         }
@@ -139,16 +153,25 @@ final class SnapshotRows implements StoredRows {
                 filter,
                 keys,
                 (rows, rowPool) -> digest.acceptRows(rows, rowPool) && consumer.acceptRows(rows, rowPool));
-        if (!hasDigestAt(readSnapshot, filter, keys, digest)) {
+        if (!hasDigestAt(readSnapshot, filter, keys, keyFilter, digest)) {
             rowChecks.markRowNewerThanQueries();
         }
     }
 
     /** Returns false also if the table did not exist at {@code snapshot}, or cannot be read there. That fails only a later query. */
-    private boolean hasDigestAt(Snapshot snapshot, Expression filter, byte @Nullable [] keys, RowSetDigest expected) {
+    private boolean hasDigestAt(
+            Snapshot snapshot,
+            Expression filter,
+            byte @Nullable [] keys,
+            @Nullable KeyFilter keyFilter,
+            RowSetDigest expected) {
         RowSetDigest digest = new RowSetDigest(expected.selectors);
         try {
-            readRowsAt(snapshot, filter, keys, digest);
+            if (keyFilter != null && snapshot.stored() != null) {
+                readRowsAt(snapshot, keyFilter.createFilter(), null, keyFilter.selectRows(digest));
+            } else {
+                readRowsAt(snapshot, filter, keys, digest);
+            }
         } catch (LockstepException _) {
             waiter.checkCanceled();
             return false;
