@@ -6,7 +6,7 @@
 
 **Cause.** A second snapshot counted as a restart of the first if the *source* had applied no transaction yet. An idle partition reaches it first, so the result depended on the order of the fetches.
 
-**Fix.** One rule, in `TransactionAssembler.startNextSnapshot`. The row of any snapshot but the current one stays queued until every partition has shown its next record or reached its end offset, and all commits before it are applied.
+**Fix.** One rule, in `SnapshotSuccession`. The row of any snapshot but the current one stays queued until every partition has shown its next record or reached its end offset, and all commits before it are applied.
 It replaces the rows only if the earlier snapshot has no last row and no BEGIN or END record precedes it; otherwise it is a gap. A transaction opens only once every partition is read past it or to the end of its last fetch.
 A snapshot without a previous commit begins a new stream, so accepting it clears the saved LSNs, and passes the older records, which no replay completes.
 

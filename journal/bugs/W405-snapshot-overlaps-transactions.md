@@ -10,6 +10,6 @@
 
 **Rejected.** Comparing commit times with the rows' `ts_ms` compares two machines' clocks. `source.ts_ms` has the upstream's clock, but is the start of the snapshot's transaction. The comparison only delays the end for an operator who confirms early.
 
-**Cost.** Every snapshot needs the confirmation. The original script waited for the tables without one, so it now confirms as the manual says; it still fails on 0.2.0's rule, which revealed them earlier.
+**Cost.** Every snapshot needs the confirmation. The original script waited for the tables without one, and would now time out. It was run as a copy that confirms as the manual says, and adds `all_changes_delivered`. That copy still shows the bug on 0.2.0.
 
 **Test.** `TransactionAssemblerTest.appliesOneLogEquallyInAnyInterleaving`, whose snapshots overlap up to two transactions.

@@ -10,6 +10,6 @@
 
 **Rejected.** Stopping at an END record without events: it misses that transaction, and stops at others.
 
-**Cost.** Existing `CREATE SOURCE` statements need the option.
+**Cost.** Existing `CREATE SOURCE` statements need the option. The scripts of the other Debezium bugs were therefore run as copies that add it. The script of this bug ran unchanged.
 
 **Test.** `DebeziumValueTest.refusesASourceUntilDebeziumsSettingsAreConfirmed`.

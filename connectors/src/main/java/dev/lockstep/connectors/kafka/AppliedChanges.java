@@ -29,6 +29,9 @@ final class AppliedChanges {
 
     private static final String START_TRANSACTION_NAME = "stream start transaction";
 
+    /** The record timestamp of the last END record if that was repeated without its changes, or else 0. */
+    private static final String RESTART_TIME_NAME = "restart time";
+
     private final OpenPositions positions;
 
     AppliedChanges(OpenPositions positions) {
@@ -41,6 +44,14 @@ final class AppliedChanges {
 
     long getCommitTimeMillis() {
         return positions.getPosition(COMMIT_TIME_NAME);
+    }
+
+    long getRestartMillis() {
+        return positions.getPosition(RESTART_TIME_NAME);
+    }
+
+    void putRestartMillis(long recordMillis) {
+        positions.putPosition(RESTART_TIME_NAME, recordMillis);
     }
 
     boolean hasCommit() {
@@ -118,6 +129,7 @@ final class AppliedChanges {
     void startStream(Collection<PartitionQueue> queues, SnapshotRow firstRow) {
         clearLsns(queues);
         positions.putPosition(COMMIT_TIME_NAME, 0);
+        putRestartMillis(0);
         positions.putPosition(START_TIME_NAME, firstRow.recordMillis());
         // A blocking snapshot can interrupt the stream's first transaction, and then has its id.
         positions.putPosition(START_TRANSACTION_NAME, firstRow.change().transactionId());

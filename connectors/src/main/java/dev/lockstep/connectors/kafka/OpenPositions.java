@@ -2,6 +2,8 @@ package dev.lockstep.connectors.kafka;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,8 +62,15 @@ final class OpenPositions {
         values.clear();
     }
 
-    void rollBackTransaction() {
+    /** Returns when all committed transactions are saved. */
+    void saveCommitted() {
+        writer.saveCommitted();
+    }
+
+    /** Discards the open transaction, and saves a gap together with the positions that let ACCEPT GAP pass it, which positionSetter puts. */
+    ConnectorException saveGap(SourceState state, String cause, Runnable positionSetter) {
         values.clear();
-        writer.rollBackTransaction();
+        positionSetter.run();
+        return state.saveGap(cause, this::writePositions);
     }
 }

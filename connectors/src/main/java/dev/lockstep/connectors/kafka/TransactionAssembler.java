@@ -19,17 +19,13 @@ import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
-import dev.lockstep.connectors.source.TableScan;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Debezium repeats records after a crash. LSNs tell those from new ones. A record that is passed as a repetition must lie within what
  * was applied; otherwise it is a gap.
  *
- * <p>Invariant: the visible rows equal an upstream commit, and do not depend on the order in which the partitions are read. The row of
- * any snapshot but the current one therefore stays in its queue until all that precedes it in the stream is applied.
+ * <p>Invariant: the visible rows equal an upstream commit, and do not depend on the order in which the partitions are read. {@link SnapshotSuccession}
+ * orders the snapshots, and {@link SnapshotTracker} hides the tables until one has ended.
  */
 final class TransactionAssembler implements RecordHandler {
     /**
@@ -64,17 +60,13 @@ final class TransactionAssembler implements RecordHandler {
 
     private static final Duration WARNING_DELAY = Duration.ofSeconds(10);
     private static final String PART_REASON = "a large transaction is being applied";
-    /** The record timestamp of the transaction topic's first BEGIN record. */
-    private static final String FIRST_BEGIN_TIME_NAME = "first begin time";
-    /** The record timestamp of the last END record if that was repeated without its changes, or else 0. */
-    private static final String RESTART_TIME_NAME = "restart time";
-
     private final ConnectorContext context;
     private final SourceWriter writer;
     private final SourceState state;
     private final OpenPositions positions;
     private final AppliedChanges appliedChanges;
     private final SnapshotTracker snapshot;
+    private final SnapshotSuccession succession;
     private final String transactionTopic;
     private final String topicPrefix;
     private final Map<String, DebeziumWriter> tablesByTopic = new HashMap<>();
@@ -89,9 +81,6 @@ final class TransactionAssembler implements RecordHandler {
     private Supplier<Map<TopicPartition, Long>> endOffsetsFetcher = Map::of;
     private @Nullable PartitionQueue commitQueue;
     private @Nullable OpenTransaction transaction;
-    /** Fetched after a row of the next snapshot was read. */
-    private @Nullable Map<TopicPartition, Long> nextSnapshotEndOffsets;
-
     private boolean hasRequestedConfirmation;
     private long currentAsOf;
     private long progressNanos = System.nanoTime();
@@ -121,6 +110,14 @@ final class TransactionAssembler implements RecordHandler {
                 positions,
                 Boolean.parseBoolean(context.getOption("snapshot_delivered")),
                 limits.quietInterval());
+        succession = new SnapshotSuccession(
+                context.getCluster(),
+                state,
+                positions,
+                appliedChanges,
+                snapshot,
+                tablesByTopic.values(),
+                tableQueues.values());
     }
 
     @Override
@@ -163,8 +160,8 @@ final class TransactionAssembler implements RecordHandler {
                     : requireNonNull(decodersByTopic.get(topic)).decodeBytes(value);
             if (topic.equals(transactionTopic)) {
                 Commit commit = DebeziumEvent.parseBoundary(decoded, topicPrefix, recordMillis);
-                if (commit == null && requireNonNull(commitQueue).getPosition(FIRST_BEGIN_TIME_NAME) == null) {
-                    commitQueue.putPosition(FIRST_BEGIN_TIME_NAME, recordMillis);
+                if (commit == null) {
+                    SnapshotSuccession.recordBegin(requireNonNull(commitQueue), recordMillis);
                 }
                 queueEvent(cursor, commit, estimateBytes(decoded.path("data_collections")));
             } else if (!decoded.isNull()) {
@@ -203,10 +200,11 @@ final class TransactionAssembler implements RecordHandler {
 
     @Override
     public void applyQueuedRecords() {
+        PartitionQueue commits = requireNonNull(commitQueue);
         boolean hasProgress;
         do {
             tableQueues.values().forEach(this::findNextChange);
-            PartitionQueue nextSnapshotQueue = findNextSnapshot();
+            PartitionQueue nextSnapshotQueue = succession.findNextSnapshot(commits);
             if (transaction == null) {
                 if (nextSnapshotQueue == null) {
                     completeSnapshot();
@@ -216,7 +214,8 @@ final class TransactionAssembler implements RecordHandler {
                 // A change that precedes the transaction without a commit of its own is a gap, in any table.
                 tableQueues.values().forEach(this::findNextChange);
             }
-            hasProgress = (transaction != null && applyTransaction(transaction)) || startNextSnapshot();
+            hasProgress = (transaction != null && applyTransaction(transaction))
+                    || succession.startNextSnapshot(commits, transaction != null, endOffsetsFetcher);
         } while (hasProgress);
         checkProgress();
     }
@@ -255,102 +254,13 @@ final class TransactionAssembler implements RecordHandler {
         writer.commitCurrentAsOf(currentAsOf);
     }
 
-    /** Returns the queue with the earliest row of a snapshot after the current one, if any. */
-    private @Nullable PartitionQueue findNextSnapshot() {
-        return tableQueues.values().stream()
-                .filter(queue -> queue.peekSnapshotRow() != null
-                        && !snapshot.isCurrentRow(getFirstRow(queue), requireNonNull(commitQueue)))
-                .min(Comparator.comparing(
-                        TransactionAssembler::getFirstRow,
-                        Comparator.comparingLong(SnapshotRow::recordMillis).thenComparingLong(SnapshotRow::lsn)))
-                .orElse(null);
-    }
-
-    private static SnapshotRow getFirstRow(PartitionQueue queue) {
-        return requireNonNull(queue.peekSnapshotRow());
-    }
-
-    /** Starts the next snapshot if no earlier record can be applied any more, and returns whether it has. Throws if that is a gap. */
-    private boolean startNextSnapshot() {
-        PartitionQueue queue = findNextSnapshot();
-        if (queue == null) {
-            return false;
-        }
-        if (nextSnapshotEndOffsets == null) {
-            nextSnapshotEndOffsets = endOffsetsFetcher.get();
-        }
-        Map<TopicPartition, Long> endOffsets = nextSnapshotEndOffsets;
-        PartitionQueue commits = requireNonNull(commitQueue);
-        SnapshotRow row = getFirstRow(queue);
-        if (commits.awaitsFetch()
-                || !queuesByCursor.values().stream().allMatch(other -> other.hasEventOrReached(endOffsets))
-                || (transaction == null && commits.peekEvent() instanceof Commit next && row.followsCommit(next))) {
-            return false;
-        }
-        nextSnapshotEndOffsets = null;
-        if (!snapshot.hasStarted() && !appliedChanges.hasChange(tableQueues.values())) {
-            startFirstSnapshot(queue, row);
-        } else if (isInterruptedBefore(row)) {
-            tablesByTopic.values().forEach(DebeziumWriter::deleteAllRows);
-            startLaterSnapshot(row);
-        } else {
-            throw saveGap(
-                    queue.describeSnapshotRow(),
-                    "is of a new snapshot, so Debezium may have missed changes, and deleted rows would stay",
-                    () -> {
-                        snapshot.markGap();
-                        startLaterSnapshot(row);
-                    });
-        }
-        return true;
-    }
-
-    /** The rows that a dropped source has left incomplete are deleted. Any others may be the only copy, and so are a gap. */
-    private void startFirstSnapshot(PartitionQueue queue, SnapshotRow row) {
-        writer.saveCommitted();
-        Set<Integer> partialTableIds = state.takeOverPartialTables();
-        for (DebeziumWriter target : tablesByTopic.values()) {
-            TableDefinition table = target.getTable();
-            if (partialTableIds.contains(table.id())) {
-                target.deleteAllRows();
-            } else if (!snapshot.followsGap()
-                    && new TableScan(context.getCluster(), table, "true", table.primaryKey()).fetchBatch() != null) {
-                throw saveGap(
-                        queue.describeSnapshotRow(),
-                        "begins a snapshot, but table \"%s\" has rows, which would stay even if the upstream lacks them"
-                                .formatted(table.name()),
-                        snapshot::markGap);
-            }
-        }
-        snapshot.startSnapshot(row);
-    }
-
-    /** Returns whether Debezium has begun the snapshot of row instead of ending the current one. Only such a snapshot covers all tables. */
-    private boolean isInterruptedBefore(SnapshotRow row) {
-        Long firstBeginMillis = requireNonNull(commitQueue).getPosition(FIRST_BEGIN_TIME_NAME);
-        boolean hasStreamed = row.previousCommitLsn() != 0
-                || appliedChanges.hasCommit()
-                || transaction != null
-                || (firstBeginMillis != null && firstBeginMillis <= row.recordMillis());
-        return !hasStreamed && snapshot.isUnfinishedBefore(row);
-    }
-
-    private void startLaterSnapshot(SnapshotRow row) {
-        snapshot.startSnapshot(row);
-        if (row.previousCommitLsn() == 0) {
-            appliedChanges.startStream(tableQueues.values(), row);
-            positions.putPosition(RESTART_TIME_NAME, 0);
-            OpenTransaction.clearSavedPart(positions);
-        }
-    }
-
     /** Opens the next transaction, unless none has arrived or a snapshot's row may precede it. */
     private void beginTransaction(@Nullable PartitionQueue nextSnapshotQueue) {
         PartitionQueue commits = requireNonNull(commitQueue);
         while (transaction == null && commits.peekEvent() instanceof Commit commit) {
             boolean isDue = nextSnapshotQueue == null
                     ? snapshot.hasStarted() || snapshot.isComplete() || appliedChanges.hasCommit()
-                    : getFirstRow(nextSnapshotQueue).followsCommit(commit);
+                    : requireNonNull(nextSnapshotQueue.peekSnapshotRow()).followsCommit(commit);
             if (!isDue || tableQueues.values().stream().anyMatch(queue -> queue.awaitsFetchBefore(commit))) {
                 return;
             }
@@ -363,19 +273,20 @@ final class TransactionAssembler implements RecordHandler {
 
     /** Returns the transaction of commit, or null if it is a repetition. */
     private @Nullable OpenTransaction readCommit(Commit commit) {
-        long restartMillis = positions.getPosition(RESTART_TIME_NAME);
+        long restartMillis = appliedChanges.getRestartMillis();
         boolean isNew = commit.lsn() > appliedChanges.getCommitLsn();
         if (!isNew && commit.timeMillis() > appliedChanges.getCommitTimeMillis()) {
-            throw saveGap(
-                    requireNonNull(commitQueue).describeFirstRecord(),
-                    "is a new commit at an old LSN, so the upstream database was restored or replaced",
+            throw positions.saveGap(
+                    state,
+                    requireNonNull(commitQueue).describeFirstRecord()
+                            + " is a new commit at an old LSN, so the upstream database was restored or replaced",
                     () -> appliedChanges.clearLsns(tableQueues.values()));
         }
         // Debezium passes the transactions before its stored position as empty ones, which resets its counters.
         if (!isNew && commit.changeCountsByTopic().isEmpty()) {
-            positions.putPosition(RESTART_TIME_NAME, commit.recordMillis());
+            appliedChanges.putRestartMillis(commit.recordMillis());
         } else if (restartMillis != 0) {
-            positions.putPosition(RESTART_TIME_NAME, 0);
+            appliedChanges.putRestartMillis(0);
         }
         if (!isNew) {
             return null;
@@ -499,10 +410,11 @@ final class TransactionAssembler implements RecordHandler {
                         && change.order() <= transaction.getAppliedCount(queue.getTopic())
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
         if (isRepeated && !appliedChanges.includesChange(queue, change)) {
-            throw saveGap(
-                    queue.describeFirstRecord(),
-                    "is a change of transaction %d that no record of topic \"%s\" has counted"
-                            .formatted(change.transactionId(), transactionTopic),
+            throw positions.saveGap(
+                    state,
+                    queue.describeFirstRecord()
+                            + " is a change of transaction %d that no record of topic \"%s\" has counted"
+                                    .formatted(change.transactionId(), transactionTopic),
                     () -> appliedChanges.skipChanges(tableQueues.get(queue.getTopic()), commitLsn));
         }
         return isRepeated;
@@ -535,15 +447,8 @@ final class TransactionAssembler implements RecordHandler {
         progressNanos = System.nanoTime();
     }
 
-    /** Saves a gap at a record, together with the positions that let ACCEPT GAP pass it, which positionSetter puts. */
-    private ConnectorException saveGap(String recordName, String problem, Runnable positionSetter) {
-        positions.rollBackTransaction();
-        positionSetter.run();
-        return state.saveGap(recordName + " " + problem, positions::writePositions);
-    }
-
     private void checkProgress() {
-        if (snapshot.needsConfirmation() && !hasRequestedConfirmation) {
+        if (snapshot.needsConfirmation() && !hasRequestedConfirmation && transaction == null) {
             context.reportWarning(
                     "rows of Debezium's snapshot, or transactions that overlap it, may still be on their way; once Kafka Connect has committed an offset"
                             + " beyond both, run ALTER SOURCE ... SET (snapshot_delivered = true)");
@@ -573,6 +478,7 @@ final class TransactionAssembler implements RecordHandler {
             progressNanos = System.nanoTime();
         } else if (idleNanos > WARNING_DELAY.toNanos()) {
             context.reportWarning(warning);
+            hasRequestedConfirmation = false;
         }
     }
 }
