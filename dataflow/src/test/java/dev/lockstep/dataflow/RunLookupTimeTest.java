@@ -5,13 +5,12 @@ import static dev.lockstep.dataflow.PlanFixtures.number;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
-import dev.lockstep.dataflow.control.ControlRecord;
-import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.expression.Expressions;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,8 +44,7 @@ final class RunLookupTimeTest implements PartSource {
 
     private final List<byte[]> parts = new ArrayList<>();
     private final TestPartSource source = new TestPartSource(parts, 1);
-    private final TestSupervisor supervisor = new TestSupervisor();
-    private long timestamp;
+    private TestSupervisor supervisor;
 
     @Override
     public long getMinOffloadBytes() {
@@ -63,35 +60,22 @@ final class RunLookupTimeTest implements PartSource {
     @Test
     void suspendsNoViewForTheTimeOfItsLookups(@TempDir Path spillDirectory) {
         MemoryBudget budget = MemoryBudget.create(1, Long.MAX_VALUE, Long.MAX_VALUE, spillDirectory);
-        try (Shard shard = new Shard(ShardConfiguration.of(0, 1, budget).withPartSource(this))) {
-            shard.getControl().setSupervisor(supervisor);
-            runStep(shard, List.of(), createCatalog());
-            runStep(shard, List.of(createInserts(POSTINGS, 0, BATCH_SIZE * BATCH_COUNT)), null);
-            writeCheckpoint(shard);
+        try (SupervisedShard worker =
+                new SupervisedShard(ShardConfiguration.of(0, 1, budget).withPartSource(this))) {
+            supervisor = worker.supervisor;
+            worker.runStep(null, createCatalog());
+            worker.runStep(createInserts(POSTINGS, 0, BATCH_SIZE * BATCH_COUNT), null);
+            writeCheckpoint(worker.shard);
 
             for (int batch = 0; batch < BATCH_COUNT; batch++) {
                 long startNanos = supervisor.getNanos();
-                StepOutput output =
-                        runStep(shard, List.of(createInserts(ACCOUNTS, batch * BATCH_SIZE, BATCH_SIZE)), null);
+                StepOutput output = worker.runStep(createInserts(ACCOUNTS, batch * BATCH_SIZE, BATCH_SIZE), null);
 
                 assertThat(output.errors()).isEmpty();
                 assertThat(output.deltas()).map(ViewDelta::rowCount).containsExactly(BATCH_SIZE);
                 assertThat(supervisor.getNanos() - startNanos).isGreaterThanOrEqualTo(BATCH_SIZE * NANOS_PER_READ);
             }
         }
-    }
-
-    private StepOutput runStep(Shard shard, List<InputSegment> segments, @Nullable Catalog catalog) {
-        shard.beginStep(new StepInput(
-                ++timestamp, segments, catalog, ControlRecord.NONE.withSemantics(SemanticsVersion.CURRENT)));
-        for (int stage = 0; shard.hasNextStage(); stage++) {
-            byte[][] payloads = shard.runStage(stage, List.of());
-            boolean isComplete = false;
-            while (!isComplete) {
-                isComplete = shard.getControl().completeStage(payloads, !shard.hasNextStage());
-            }
-        }
-        return shard.finishStep();
     }
 
     private void writeCheckpoint(Shard shard) {
@@ -103,10 +87,10 @@ final class RunLookupTimeTest implements PartSource {
                 IntStream.range(0, parts.size()).mapToObj(Ints::toByteArray).toList()));
     }
 
-    private static InputSegment createInserts(TableDefinition table, int firstId, int count) {
+    private static ChangeSegment createInserts(TableDefinition table, int firstId, int count) {
         ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
         LongStream.range(firstId, firstId + count).forEach(id -> builder.addChange(ChangeShape.forInsert(table), id));
-        return new InputSegment(0, builder.buildChunk(), 0);
+        return builder.buildChunk();
     }
 
     private static TableDefinition createTable(int id, List<Integer> primaryKey) {

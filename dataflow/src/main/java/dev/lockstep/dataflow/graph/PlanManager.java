@@ -542,8 +542,14 @@ public final class PlanManager {
         }
     }
 
+    /** A sink can have failed before its activation. The view must not stay on its former sink then, whose state is freed. */
     private void registerView(int sinkId, int viewId) {
-        if (active.getOperator(sinkId) instanceof SinkOperator sink) {
+        if (!(active.getOperator(sinkId) instanceof SinkOperator sink)) {
+            return;
+        }
+        if (sink.hasFailed()) {
+            registerEmptyView(viewId);
+        } else {
             sink.registerView(
                     reader,
                     viewId,
@@ -551,10 +557,13 @@ public final class PlanManager {
         }
     }
 
-    /** Frees the state of the failed operators, whose views are empty from now on. */
+    /** Frees the state of the failed operators, whose views are empty from now on. An undecided failure must wait, because that of a dropped operator is not proposed. */
     void freeFailedOperators() {
         for (StreamOperator operator : listOperators()) {
-            if (operator.hasFailed() && !operator.getContext().isDropped()) {
+            FailureCause cause = operator.getFailure();
+            if (cause != null
+                    && cause.id() != FailureCause.UNCOMMITTED
+                    && !operator.getContext().isDropped()) {
                 operator.getContext().dropState();
                 if (operator instanceof SinkOperator sink && sink.isPublishing()) {
                     sink.getViewIds().forEach(this::registerEmptyView);

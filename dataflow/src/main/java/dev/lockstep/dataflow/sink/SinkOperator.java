@@ -123,9 +123,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     /** Makes one of the views readable; {@code input} is the operator that feeds this sink. */
     public void registerView(ShardReader reader, int viewId, StreamOperator input) {
-        if (!hasFailed()) {
-            reader.setView(viewId, createSource(getViewIds().indexOf(viewId), input));
-        }
+        reader.setView(viewId, createSource(getViewIds().indexOf(viewId), input));
     }
 
     /** Appends the timestamp's nonempty deltas. */
