@@ -3,7 +3,10 @@ package dev.lockstep.cli;
 import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.testing.KnownBug;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,18 +29,33 @@ final class LaggingStandbyIT {
     /** A view that the standby lacks may have been created before the client's cursor. */
     @Test
     void reportsItsLagInsteadOfAnUnknownName() throws Exception {
-        startCluster("primary", "--node-option archive=");
-        waitUntil(() -> COMMAND.run("backup --verify " + directory.resolve("archive")));
-        Database standby = startCluster("standby", "--standby-of ");
+        Database standby = startStandby();
 
         String cursor = (System.currentTimeMillis() + 3_600_000) + "-1";
         for (String script : List.of(
                 "SET min_timestamp = '%s'; TABLE later_view",
+                "SET min_timestamp = '%s'; SELECT matviewname FROM pg_matviews",
                 "BEGIN; DECLARE feed CURSOR FOR SUBSCRIBE later_view AFTER '%s'")) {
             assertThatThrownBy(() -> standby.execute(script.formatted(cursor)))
                     .hasMessageContaining("has not imported");
         }
         assertThatThrownBy(() -> standby.execute("TABLE later_view")).hasMessageContaining("does not exist");
+    }
+
+    @Test
+    @KnownBug(id = "R594", failure = "later_view. does not exist")
+    void reportsItsLagForATimestampThatIsAParameter() throws Exception {
+        try (Connection connection = startStandby().factory().connect();
+                PreparedStatement statement = connection.prepareStatement("TABLE later_view AS OF ?")) {
+            statement.setLong(1, System.currentTimeMillis() + 3_600_000);
+            assertThatThrownBy(statement::execute).hasMessageContaining("has not imported");
+        }
+    }
+
+    private Database startStandby() throws Exception {
+        startCluster("primary", "--node-option archive=");
+        waitUntil(() -> COMMAND.run("backup --verify " + directory.resolve("archive")));
+        return startCluster("standby", "--standby-of ");
     }
 
     private Database startCluster(String name, String archiveOption) throws Exception {

@@ -9,6 +9,8 @@ import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.testing.KnownBug;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,12 +58,26 @@ class FeedDefinitionTest {
         try (Subscription feed = client.subscribe(request.withCursor(mixedCursor), events::add)) {
             TestCluster.waitUntil(() -> feed.getCompletion().isDone() || !events.isEmpty());
             assertThat(events).isEmpty();
+            assertThat(LockstepException.from(feed.getCompletion().exceptionNow())
+                            .getCode())
+                    .isEqualTo(ErrorCode.CURSOR_EXPIRED);
         }
         client.query(List.of("TABLE " + table), new QueryOptions(null, null).withMinCursor(mixedCursor));
 
         for (String uniform : List.of("UPDATE @ SET balance = 6; SELECT 1", "BEGIN; TABLE @; TABLE @_total; COMMIT")) {
             assertThat(client.execute(uniform.replace("@", table)).cursor()).doesNotStartWith("0");
         }
+    }
+
+    @Test
+    @KnownBug(id = "R426", failure = "does not exist")
+    void subscribesThroughHttpToAViewWhoseNameHasAComma() throws IOException {
+        execute("CREATE MATERIALIZED VIEW \"@,net\" AS SELECT id FROM @");
+        // The limit ends the request as soon as the view has been found.
+        assertThat(cluster.createHttpClient(0)
+                        .get("/v1/subscribe?max_snapshot_rows=0&views=%22" + table + "%2Cnet%22")
+                        .body())
+                .contains("max_snapshot_rows");
     }
 
     private void verifyEndBefore(Subscription feed, long timestamp) {

@@ -303,7 +303,7 @@ final class SessionBinder {
     }
 
     /** Returns the newest timestamp that the client claims to have seen, so that its names may be from then. */
-    private long findSeenTimestamp(ParsedStatement parsed, List<Literal> values) {
+    long findSeenTimestamp(ParsedStatement parsed, List<Literal> values) {
         long minTimestamp = Math.max(requestMinTimestamp, settings.getMinTimestamp());
         try {
             Cursor cursor = Binder.findFeedCursor(parsed.syntax(), values, settings.getTimeZone());

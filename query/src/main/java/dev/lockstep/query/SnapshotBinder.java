@@ -134,7 +134,9 @@ record SnapshotBinder(
             }
             return statement;
         }
-        return waiter.await(backend.fetchCatalog()).getVersion() == binder.getLastCatalogVersion()
+        return waiter.await(backend.fetchCatalog(binder.findSeenTimestamp(parsed, values)))
+                                .getVersion()
+                        == binder.getLastCatalogVersion()
                 ? statement
                 : bindStatement();
     }
