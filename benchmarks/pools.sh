@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the treasury workload with FX ticks beside a pool that values a quarter of the accounts, and checks that view at the end.
-# The pool changes its state every 30 s: idle, backfilling, revaluing, and paused and then killed. So visible_p99_ms_by_30_seconds shows the
-# effect of each state on the default pool. It needs psql, jq and 80 GB of disk.
+# The pool changes its state every 30 s: idle, backfilling (60 s), revaluing, paused, and killed. So visible_p99_ms_by_30_seconds shows the
+# effect of each state on the default pool. It needs psql, jq and, at scale 1, over 80 GB of disk.
 #
 #   [SCALE=1] benchmarks/pools.sh [BENCH_OPTIONS...]
 set -euo pipefail
@@ -25,8 +25,8 @@ run_cluster_command start "${cluster_options[@]}" >/dev/null
 run_cluster_command start --pool risk=2 >/dev/null
 sql_url=$(run_cluster_command status --json | jq -r '[.nodes[] | select(.role == "gateway")][0].sql_url')
 
-bin/lockstep bench --data-directory "$directory/cluster" --scale "${SCALE:-1}" --fx-ticks --duration 120s --json \
-  --fault pause:worker-2@90s+12s --fault pause:worker-3@90s+12s --fault kill:worker-2@105s+14s --fault kill:worker-3@105s+25s \
+bin/lockstep bench --data-directory "$directory/cluster" --scale "${SCALE:-1}" --fx-ticks --duration 180s --json \
+  --fault pause:worker-2@120s+29s --fault pause:worker-3@120s+29s --fault kill:worker-2@150s+29s --fault kill:worker-3@150s+45s \
   "$@" 2>"$directory/progress" &
 bench_id=$!
 until grep --quiet measuring "$directory/progress"; do
@@ -37,7 +37,7 @@ SECONDS=0
 sleep 30
 run_sql "CREATE MATERIALIZED VIEW account_value WITH (pool = 'risk') AS $valuation"
 echo "the backfill ended after $SECONDS s"
-while ((SECONDS < 88)); do
+while ((SECONDS < 118)); do
   run_sql "SELECT lag_ms FROM lockstep.pools WHERE name = 'risk'"
   sleep 0.5
 done | jq --slurp --compact-output 'sort | {pool_lag_p50_ms: .[length / 2 | floor], pool_lag_max_ms: max}'

@@ -22,7 +22,7 @@ product: [R120](bugs/R120-end-of-outage-shortens-history.md).
 **What running side by side cost.** After two passing runs, a third on another machine failed twice.
 
 - `ExpensiveSqlIT` ran during the first minute, beside seven starting suites, and its stalls were five times those of an idle machine. That exposed
-  [R210](bugs/R210-small-read-refused-after-a-stall.md). The suites that run on a simulated clock, or only compute, now have a lower priority than those with real servers.
+  [R210](bugs/R210-small-read-refused-after-a-stall.md). The suites that run on a simulated clock, or only compute, got a lower priority, which [T405](bugs/T405-lowered-load-and-fixed-outage.md) has undone.
 - `WorkerMemoryIT` wrote right after a refused `UPDATE` had filled the workers' headroom. The gateway learns the headroom about a second late, so the write could get the documented
   `overloaded`. The first guess was a slow machine, but three runs on two busy cores passed: it takes a fast one. Repeating the `UPDATE` reproduced it. The test was reordered and
   given retries, which [T400](bugs/T400-step-memory-refuses-small-writes.md) has undone; it also corrects this explanation.

@@ -37,6 +37,10 @@ final class ReleasedArchives {
      * grow with the archive's age.
      */
     static LockstepCommand createCommand(Path clusterDirectory) throws Exception {
+        return createCommand(clusterDirectory, OUTAGE);
+    }
+
+    static LockstepCommand createCommand(Path clusterDirectory, Duration outage) throws Exception {
         long lastWriteMillis;
         try (Stream<Path> paths = Files.walk(clusterDirectory)) {
             lastWriteMillis = paths.filter(Files::isRegularFile)
@@ -44,7 +48,7 @@ final class ReleasedArchives {
                     .max()
                     .orElseThrow();
         }
-        Duration clockOffset = OUTAGE.plusMillis(lastWriteMillis - System.currentTimeMillis());
+        Duration clockOffset = outage.plusMillis(lastWriteMillis - System.currentTimeMillis());
         List<String> environment = List.of(
                 "LD_PRELOAD="
                         + runProgram(List.of("faketime", "-m", "now", "printenv", "LD_PRELOAD"))

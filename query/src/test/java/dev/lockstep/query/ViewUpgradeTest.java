@@ -12,6 +12,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorTable;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -136,16 +137,29 @@ final class ViewUpgradeTest {
     }
 
     @Test
+    @KnownBug(id = "W69", failure = "the outcome of a read after the upgrade.*0A000")
+    void rebuildsACorrectedViewWhoseZoneDecidedAFoldedCondition() {
+        upgradeViewWithFoldedCondition();
+
+        assertThat(Scripts.findOutcome(session, "TABLE v"))
+                .as("the outcome of a read after the upgrade")
+                .isEqualTo("ok");
+    }
+
+    @Test
     void explainsTheRefusalOfAViewWhoseZoneDecidedAFoldedCondition() {
+        upgradeViewWithFoldedCondition();
+
+        assertThat(Scripts.findOutcome(session, "TABLE v")).isEqualTo("0A000");
+        assertThatThrownBy(() -> runScript(session, "TABLE v")).hasMessageContaining("SET TIME ZONE");
+    }
+
+    private void upgradeViewWithFoldedCondition() {
         String query =
                 "SELECT %s(CASE WHEN timestamptz '2026-01-04 23:00+00' >= '2026-01-05' THEN id ELSE amount END) FROM t";
         runScript(session, "SET TIME ZONE 'Europe/Rome'; CREATE MATERIALIZED VIEW v (id) AS " + query.formatted("max"));
         storeOldView("v", query.formatted("min"));
-
         upgradeViews();
-
-        assertThat(Scripts.findOutcome(session, "TABLE v")).isEqualTo("0A000");
-        assertThatThrownBy(() -> runScript(session, "TABLE v")).hasMessageContaining("SET TIME ZONE");
     }
 
     @Test

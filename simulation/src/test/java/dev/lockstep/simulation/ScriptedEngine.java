@@ -38,13 +38,17 @@ final class ScriptedEngine implements AutoCloseable {
     Gateway gateway;
 
     ScriptedEngine(long seed, String... pools) {
+        this(seed, Duration.ofMinutes(10), pools);
+    }
+
+    ScriptedEngine(long seed, Duration inputRetention, String... pools) {
         simulation = new Simulation(seed);
         EngineShape shape = EngineShape.createSingleGroup(simulation.getRandom());
         engine = new EngineCluster(
                 simulation,
                 EnvironmentDecorator.NONE,
                 new EngineShape(
-                        new SimulatedCluster.Settings(3, 3, Duration.ofMillis(100), Duration.ofMinutes(10), 300),
+                        new SimulatedCluster.Settings(3, 3, Duration.ofMillis(100), inputRetention, 300),
                         shape.coordinator(),
                         shape.workerCount(),
                         1,

@@ -7,13 +7,13 @@ import java.util.stream.IntStream;
 
 /** Generates queries, writes, views and feed filters that take much time or memory. A seed and a number decide each. */
 public final class ExpensiveSql {
-    private static final TestTable SCRATCH = new TestTable("iso_scratch", 5_000, 8);
+    static final TestTable SCRATCH = new TestTable("iso_scratch", 5_000, 8);
     private static final int SESSION_COUNT = 4;
     private static final int VIEW_COUNT = 3;
 
     private final SplittableRandom random;
 
-    private ExpensiveSql(long seed, int number) {
+    ExpensiveSql(long seed, int number) {
         random = new SplittableRandom(seed * 1_000_003 + number);
     }
 
@@ -49,7 +49,7 @@ public final class ExpensiveSql {
         };
     }
 
-    private String generateWrite() {
+    String generateWrite() {
         return chooseOne(
                 "UPDATE iso_scratch SET note = %s WHERE id < %d".formatted(generateText("note", 2), chooseSize(5_000)),
                 "UPDATE iso_scratch SET flag = flag + 1 WHERE " + generatePredicate("note"),
@@ -94,7 +94,7 @@ public final class ExpensiveSql {
         };
     }
 
-    private String generateQuery() {
+    String generateQuery() {
         String text = generateText("a.note", 2);
         String from = random.nextInt(3) > 0
                 ? generateSource() + " a"
@@ -133,7 +133,7 @@ public final class ExpensiveSql {
                 "SELECT (SELECT max(c.note) FROM iso_notes c WHERE c.note < %s) AS x FROM %s".formatted(text, from));
     }
 
-    private String generateSource() {
+    String generateSource() {
         return chooseOne(
                 "iso_small",
                 "iso_notes",
@@ -141,7 +141,7 @@ public final class ExpensiveSql {
                 "(SELECT x AS id, x::text AS note FROM generate_series(1, %d) x)".formatted(chooseSize(100_000)));
     }
 
-    private String generatePredicate(String column) {
+    String generatePredicate(String column) {
         String text = generateText(column, 2);
         return chooseOne(
                 text + " = " + column,
@@ -157,7 +157,7 @@ public final class ExpensiveSql {
                 "strpos(%s, %s || 'b') > 0".formatted(text, generateText(column, 1)));
     }
 
-    private String generateText(String column, int depth) {
+    String generateText(String column, int depth) {
         if (depth == 0) {
             return random.nextInt(5) == 0 ? "'a'::text" : column;
         }
@@ -178,11 +178,11 @@ public final class ExpensiveSql {
     }
 
     /** Returns a size from 1 to {@code maxSize}, in which each order of magnitude occurs, and the larger ones more often. */
-    private int chooseSize(int maxSize) {
+    int chooseSize(int maxSize) {
         return (int) Math.pow(maxSize, Math.sqrt(random.nextDouble()));
     }
 
-    private String chooseOne(String... alternatives) {
+    String chooseOne(String... alternatives) {
         return alternatives[random.nextInt(alternatives.length)];
     }
 }

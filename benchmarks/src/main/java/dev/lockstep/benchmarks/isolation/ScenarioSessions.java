@@ -90,9 +90,10 @@ final class ScenarioSessions {
     private void runStatement(Statement statement, int number) throws SQLException {
         String sql = scenario.statements().apply(number);
         String quoted = "number=%d: %s".formatted(number, Ascii.truncate(sql, MAX_QUOTED_LENGTH, "..."));
-        // The driver fetches a result in parts only within a transaction block.
-        boolean isQuery = Stream.of("SELECT", "WITH", "SUBSCRIBE").anyMatch(sql::startsWith);
-        statement.getConnection().setAutoCommit(!isQuery);
+        // The driver fetches a result in parts only within a transaction block, which a savepoint needs too.
+        boolean isInBlock =
+                Stream.of("SELECT", "WITH", "SUBSCRIBE", "SAVEPOINT").anyMatch(sql::startsWith);
+        statement.getConnection().setAutoCommit(!isInBlock);
         statement.setFetchSize(FIRST_FETCH_ROW_COUNT);
         long startNanos = System.nanoTime();
         long replyMillis = -1;
@@ -114,7 +115,7 @@ final class ScenarioSessions {
         if (outcome.startsWith("XX")) {
             violationHandler.accept("%s in statement %s".formatted(message, quoted));
         }
-        if (isQuery) {
+        if (isInBlock) {
             statement.getConnection().rollback();
         }
     }

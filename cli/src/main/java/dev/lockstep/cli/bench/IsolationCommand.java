@@ -3,6 +3,7 @@ package dev.lockstep.cli.bench;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.benchmarks.isolation.ExpensiveSql;
+import dev.lockstep.benchmarks.isolation.ExtendedSql;
 import dev.lockstep.benchmarks.isolation.GatewayAccount;
 import dev.lockstep.benchmarks.isolation.IsolationBenchmark;
 import dev.lockstep.benchmarks.isolation.Scenario;
@@ -49,6 +50,12 @@ public final class IsolationCommand implements Callable<Integer> {
     @Option(names = "--read-only", description = "Random statements neither write nor create views.")
     private boolean isReadOnly;
 
+    @Option(
+            names = "--extended",
+            description =
+                    "Random statements are recursions, replacements, indexes, copies, snapshots and savepoints instead.")
+    private boolean isExtended;
+
     @Option(names = "--duration", paramLabel = "DURATION", description = "The time for each scenario.")
     private Duration duration = Duration.ofSeconds(10);
 
@@ -85,12 +92,17 @@ public final class IsolationCommand implements Callable<Integer> {
     }
 
     private List<Scenario> selectScenarios() {
+        if (isExtended && isReadOnly) {
+            throw new IllegalArgumentException("--extended writes, so it cannot be combined with --read-only");
+        }
         String pattern = Objects.requireNonNullElse(scenarioPattern, seedCount > 0 ? "" : ".*");
         List<Scenario> fixed = Scenarios.listScenarios();
         List<Scenario> selected = Stream.concat(
                         fixed.stream().filter(scenario -> scenario.name().matches(pattern)),
                         LongStream.range(firstSeed, firstSeed + seedCount)
-                                .mapToObj(seed -> ExpensiveSql.createScenario(seed, isReadOnly)))
+                                .mapToObj(seed -> isExtended
+                                        ? ExtendedSql.createScenario(seed)
+                                        : ExpensiveSql.createScenario(seed, isReadOnly)))
                 .toList();
         if (selected.isEmpty()) {
             throw new IllegalArgumentException("--scenarios=%s matches none of %s"

@@ -1,0 +1,8 @@
+# T403: the faults of `benchmarks/pools.sh` had been shortened
+
+**Found by** an independent model-run audit of the tests' history. The pool's pause had gone from 29 s to 12 s, its outage from 45 s to 25 s, and the run from 180 s to 120 s, the second time after
+a run at scale 1 had suspended a view of the default pool.
+
+**Change.** The script has its first durations again. It passes at scale 0.01 with 50 subscribers on a busy machine.
+
+**Still open.** It has not been run at scale 1, which needs an idle 32-core machine with over 80 GB of free disk. So the cause of that suspension is [still unknown](../pools.md#remaining).
