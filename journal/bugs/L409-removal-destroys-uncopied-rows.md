@@ -8,7 +8,7 @@ query of the block had `AS OF`.
 **Cause.** The guard knew copied tables by their ids at the snapshot, while the removal resolved its name in the newest catalog, and `DROP` again at the commit. Any `AS OF` in the
 transaction disabled it.
 
-**Fix.** `TransactionBindings` keeps the copied definitions. A removal conflicts if its table has a copied table's name, or if a copied table has meanwhile lost its name. Each
+**Fix.** `TransactionBindings` keeps the copied definitions. A removal conflicts if its table has a copied table's name, or is its rewrite. Each
 attempt of a commit with DDL must replace the same tables as the first binding. Renaming a column counts as replacing it. Only a copy with its own `AS OF` is exempt, and `INSERT
 ... SELECT` accepts one.
 

@@ -7,8 +7,9 @@ silently got NULL.
 
 **Cause.** A writer leaves such a default to the workers, which evaluate the column's current one.
 
-**Fix.** The writer already sends the default's value at time 0. `TableUse` refuses the insert with `history_mismatch` unless the current default uses `now()` and has that value.
-An HTTP line gets `unavailable`. A change between two such defaults that agree at time 0, as from `now()` to `date_trunc('day', now())`, gives the new default.
+**Fix.** The writer sends a fingerprint of the default in place of the value; see [W596](W596-changed-default-with-equal-fingerprint.md). `TableUse` refuses the insert with `history_mismatch`
+unless the current default has it. An HTTP line gets `unavailable`. The first reproduction accepts a refusal, but then fails in `Producer.close()`, which throws it again; it was
+rerun without that call.
 
 **Cost.** The producer ends, where it used to get the new default after `SET DEFAULT`.
 

@@ -11,7 +11,7 @@ If the hashes still differ and a table has changed since the original, as for a 
 
 **Attempts.** Leaving all defaults to the workers would make the encodings equal, but would change what running producers store, and cannot cover keys or dropped columns.
 
-**Cost.** Within 10 minutes of a change, a replay with other content gets `OUTCOME_UNKNOWN` instead of `SEQUENCE_CONFLICT`. One that differs only by a column's old and new default
-is acknowledged.
+**Cost.** Within 10 minutes of a change, a replay with other content gets `OUTCOME_UNKNOWN` instead of `SEQUENCE_CONFLICT`.
+So does one whose producer gives the column with the changed default a value in some inserts only; see [W597](W597-replay-with-other-value-is-acknowledged.md).
 
 **Tests.** `ConcurrentSchemaChangeTest.recognizesAReplayThatOmitsTheChangedColumns` and the two tests after it.

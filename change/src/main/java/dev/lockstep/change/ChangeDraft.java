@@ -2,20 +2,26 @@ package dev.lockstep.change;
 
 import com.google.common.base.Suppliers;
 import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.Values;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.ExpressionCodec;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.binding.SessionZones;
 import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +53,9 @@ public final class ChangeDraft {
     private final Map<List<Role>, Template> updateTemplates = new HashMap<>();
     private final Supplier<TargetTable> target;
     private final @Nullable Evaluator[] defaultEvaluators;
+    private final long[] defaultFingerprints;
+    private final BitSet givenColumns = new BitSet();
+    private IntConsumer givenColumnListener = _ -> {};
     private final BitSet timeDependentDefaults = new BitSet();
     private final BitSet deferredColumns = new BitSet();
     private BitSet insertDeferredColumns = new BitSet();
@@ -72,8 +81,22 @@ public final class ChangeDraft {
         Arrays.setAll(checkers, column -> new ValueChecker(table, column));
         roles = new Role[columnCount];
         defaultEvaluators = new Evaluator[columnCount];
+        defaultFingerprints = new long[columnCount];
         columnWords = new long[columnCount];
         changeWords = new long[columnCount];
+    }
+
+    /** Returns the word that an insert has in place of a default that it leaves to the workers. It identifies that default. */
+    public static long computeFingerprint(Expression defaultValue) {
+        ByteWriter writer = new ByteWriter();
+        ExpressionCodec.write(
+                Expressions.transform(defaultValue, node -> SessionZones.applyZone(node, SqlTimeZone.UTC)), writer);
+        return Hashing.hashBytes(writer.getArray(), 0, writer.getSize()) >>> Integer.SIZE;
+    }
+
+    /** Passes each column to {@code listener} before the first insert that gives it a value is added. */
+    public void setGivenColumnListener(IntConsumer listener) {
+        givenColumnListener = listener;
     }
 
     public TableDefinition getTable() {
@@ -127,6 +150,9 @@ public final class ChangeDraft {
                 putDefault(column);
             } else if (roles[column] != Role.VALUE) {
                 throw createError(ErrorCode.INVALID_REQUEST, column, "must be a value of the row in an insert");
+            } else if (!givenColumns.get(column)) {
+                givenColumns.set(column);
+                givenColumnListener.accept(column);
             }
         }
         if (insert == null || insert.wordColumns().length != width || !deferredColumns.equals(insertDeferredColumns)) {
@@ -179,6 +205,7 @@ public final class ChangeDraft {
             timeDependentDefaults.set(column, Expressions.containsNow(value));
             evaluator = Evaluator.create(Expressions.bindNow(value, 0), builder.getPool());
             defaultEvaluators[column] = evaluator;
+            defaultFingerprints[column] = computeFingerprint(value);
         }
         if (timeDependentDefaults.get(column)) {
             if (table.primaryKey().contains(column)) {
@@ -190,6 +217,9 @@ public final class ChangeDraft {
             deferredColumns.set(column);
         }
         putWord(Role.VALUE, column, evaluator.evaluate(columnWords));
+        if (timeDependentDefaults.get(column)) {
+            columnWords[column] = defaultFingerprints[column];
+        }
     }
 
     private void append(Template template) {

@@ -131,6 +131,10 @@ public final class SegmentValidator {
         int firstAddendIndex = wordColumns.size() - shape.getAddColumns().size();
         Violation first = null;
         for (int index = 0; index < wordColumns.size(); index++) {
+            if (shape.getKind().isInsert() && shape.getSetColumns().contains(index)) {
+                // The workers replace these words.
+                continue;
+            }
             Violation violation = checkColumn(
                     ValueChecker.forChange(shape.getKind(), table, wordColumns.get(index)),
                     group.words().getColumn(index),

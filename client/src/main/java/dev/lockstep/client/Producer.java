@@ -161,7 +161,9 @@ public final class Producer implements AutoCloseable {
         }
         ChangeDraft draft = drafts.computeIfAbsent(new DraftKey(table, defaults), _ -> {
             channel.declareTable(table);
-            return new ChangeDraft(table, () -> targetsByTable.apply(table), builder);
+            ChangeDraft created = new ChangeDraft(table, () -> targetsByTable.apply(table), builder);
+            created.setGivenColumnListener(column -> channel.declareColumn(table.id(), column));
+            return created;
         });
         draftsByTableId.put(table.id(), new UsedDraft(table, draft));
         return draft;

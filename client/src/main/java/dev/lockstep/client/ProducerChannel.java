@@ -109,6 +109,10 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
         scheduleTask(() -> protocol.declareTable(table), 0);
     }
 
+    void declareColumn(int tableId, int columnIndex) {
+        scheduleTask(() -> protocol.declareColumn(tableId, columnIndex), 0);
+    }
+
     /** Sends a chunk of a transaction that a later segment completes. */
     void sendChunk(byte[] chunk) {
         openChunkBytes += chunk.length;

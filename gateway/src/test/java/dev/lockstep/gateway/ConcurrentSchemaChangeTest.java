@@ -88,6 +88,8 @@ class ConcurrentSchemaChangeTest {
     @CsvSource(delimiter = '|', textBlock = """
             ALTER TABLE @ ALTER booked_at DROP DEFAULT                          | history_mismatch
             ALTER TABLE @ ALTER booked_at SET DEFAULT now() + interval '1 day'  | history_mismatch
+            ALTER TABLE @ ALTER booked_at SET DEFAULT date_trunc('day', now())  | history_mismatch
+            ALTER TABLE @ SET (retention = '1 day', retention_column = booked_at) | ok
             ALTER TABLE @ DROP booked_at                                        | ok
             ALTER TABLE @ ADD tier int; ALTER TABLE @ DROP tier; ALTER TABLE @ ADD tier int         | ok
             ALTER TABLE @ RENAME note TO memo; ALTER TABLE @ DROP memo; ALTER TABLE @ ADD memo text | ok
@@ -150,6 +152,30 @@ class ConcurrentSchemaChangeTest {
         execute("ALTER TABLE @ DROP fee");
 
         assertThat(replayInsert(insert -> insert).join()).isEqualTo(original);
+    }
+
+    @Test
+    void acknowledgesNoReplayThatSetsTheNewDefaultInsteadOfTheOldOne() {
+        replayInsert(insert -> insert.set("fee", 1)).join();
+        execute("ALTER TABLE @ ALTER fee SET DEFAULT 2");
+
+        assertThat(getOutcome(replayInsert(insert -> insert.set("fee", 2)))).isEqualTo("outcome_unknown");
+        assertThat(getOutcome(replayInsert(insert -> insert.set("fee", 1)))).isEqualTo("ok");
+    }
+
+    @Test
+    void checksTheDeferredDefaultOfEachInsertOfASegment() {
+        TableDefinition old = client.getTable(name);
+        execute("ALTER TABLE @ ALTER booked_at SET DEFAULT date_trunc('day', now())");
+        Transaction transaction = client.createProducer(name).beginTransaction();
+
+        assertThat(getOutcome(transaction
+                        .insert(client.getTable(name))
+                        .set("id", 1)
+                        .insert(old)
+                        .set("id", 2)
+                        .commit()))
+                .isEqualTo("history_mismatch");
     }
 
     @Test

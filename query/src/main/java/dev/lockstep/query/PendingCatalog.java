@@ -213,7 +213,7 @@ final class PendingCatalog {
         }
         replacedTables = listReplacedTables();
         for (CatalogTable table : replacedTables) {
-            bindings.checkNoSuccessor(table, base, snapshot);
+            bindings.checkNoSuccessor(table);
             if (bindings.getCopiedTableIds().contains(table.id())) {
                 recordCopy(table.id(), snapshot);
             }

@@ -325,13 +325,12 @@ final class SessionTransaction implements WriteContext {
      * the statement finds exactly the rows that it would have found at the snapshot, so that it destroys nothing which the copy has not seen.
      */
     void requireCopiedRows(CatalogTable table) {
-        Catalog committed = getCommittedTargets();
         if (isCopied(table)) {
             bindings.addRemoval(table.id());
             writes.resolveStatements();
             lockCopiedRows();
-        } else if (snapshot != null && committed.findRelation(table.id()) instanceof CatalogTable stored) {
-            bindings.checkNoSuccessor(stored, committed, snapshot);
+        } else if (getCommittedTargets().findRelation(table.id()) instanceof CatalogTable stored) {
+            bindings.checkNoSuccessor(stored);
         }
     }
 

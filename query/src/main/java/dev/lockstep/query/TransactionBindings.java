@@ -6,7 +6,6 @@ import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.query.write.TableBinding;
@@ -94,22 +93,16 @@ final class TransactionBindings {
         writtenColumns.keySet().forEach(table -> checkUnchanged(table, committed));
     }
 
-    /**
-     * Throws a conflict if the transaction destroys rows of {@code destroyed}, which may have replaced a table that was copied at {@code source}. Their
-     * rows cannot be compared. A retry with AS OF would read the same tables, so then only an equal name or a rewrite counts.
-     */
-    void checkNoSuccessor(CatalogTable destroyed, Catalog committed, Snapshot source) {
+    /** Throws a conflict if {@code destroyed}, whose rows the transaction destroys, has replaced a copied table, so that their rows cannot be compared. */
+    void checkNoSuccessor(CatalogTable destroyed) {
         if (copiedTables.containsKey(destroyed.id())) {
             return;
         }
         for (CatalogTable copied : copiedTables.values()) {
-            CatalogRelation current = committed.findRelation(copied.id());
-            if (copied.name().equals(destroyed.name())
-                    || copied.getOriginalId() == destroyed.getOriginalId()
-                    || (!source.isAsOf() && (current == null || !current.name().equals(copied.name())))) {
+            if (copied.name().equals(destroyed.name()) || copied.getOriginalId() == destroyed.getOriginalId()) {
                 throw WriteFailure.forConflict(
-                                "table \"%s\" was replaced after timestamp=%d, at which the transaction has copied it"
-                                        .formatted(copied.name(), source.timestamp()))
+                                "table \"%s\" was replaced after the timestamp at which the transaction has copied it"
+                                        .formatted(copied.name()))
                         .toException();
             }
         }

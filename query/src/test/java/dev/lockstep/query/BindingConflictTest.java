@@ -113,6 +113,16 @@ final class BindingConflictTest {
         assertThat(findOutcome(block, "DELETE FROM u; COMMIT")).isEqualTo("40001");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE t RENAME TO old", "DROP TABLE t"})
+    void writesAnotherTableWhateverHasBecomeOfACopiedOne(String migration) {
+        runScript(other, "CREATE TABLE progress AS SELECT 0 AS step");
+        runScript(block, "BEGIN; INSERT INTO archive SELECT id, amount FROM t");
+        runScript(other, migration);
+
+        assertThat(findOutcome(block, "UPDATE progress SET step = 1; COMMIT")).isEqualTo("ok");
+    }
+
     @Test
     void dropsNoOtherTableAfterItsCopyIsBoundAgain() {
         runScript(block, "BEGIN; INSERT INTO archive SELECT id, amount FROM t; DROP TABLE t");

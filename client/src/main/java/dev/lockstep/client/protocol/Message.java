@@ -121,6 +121,9 @@ public sealed interface Message {
     /** Client: the following segments use tableId for the table with this {@link TableDefinition#computeSchemaHash}. */
     record DeclareTable(int tableId, long schemaHash) implements Message {}
 
+    /** Client: the following inserts may give this column of a declared table a value, which a replay must then repeat even if it is the default. */
+    record DeclareColumn(int tableId, int columnIndex) implements Message {}
+
     /** Client: a change segment. If isPartial, it is a chunk of one transaction that the next message continues. */
     record Append(boolean isPartial, byte[] segment) implements Message {}
 

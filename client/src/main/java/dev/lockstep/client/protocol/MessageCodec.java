@@ -239,6 +239,11 @@ public final class MessageCodec {
                 (message, out) -> out.writeVarint(message.tableId()).writeLong(message.schemaHash()),
                 in -> new DeclareTable(in.readVarintAsInt(), in.readLong()));
         registerType(
+                27,
+                Message.DeclareColumn.class,
+                (message, out) -> out.writeVarint(message.tableId()).writeVarint(message.columnIndex()),
+                in -> new Message.DeclareColumn(in.readVarintAsInt(), in.readVarintAsInt()));
+        registerType(
                 25,
                 AlreadyApplied.class,
                 (message, out) -> out.writeVarint(message.transactionCount()),

@@ -49,7 +49,7 @@ public final class ProducerProtocol {
     private final RandomGenerator random;
     private final Listener listener;
     private final SendWindow window = new SendWindow(this::sendIfStreaming);
-    private final List<Message.DeclareTable> declarations = new ArrayList<>();
+    private final List<Message> declarations = new ArrayList<>();
     private State state = State.DISCONNECTED;
     private Message.OpenEpoch epochRequest;
     private boolean isEpochOpen;
@@ -77,6 +77,14 @@ public final class ProducerProtocol {
     public void declareTable(TableDefinition table) {
         declarations.add(new Message.DeclareTable(table.id(), table.computeSchemaHash()));
         sendIfStreaming(declarations.getLast());
+    }
+
+    /** Notes that the following inserts may give a value to a column of a declared table. Only a replay needs that. */
+    public void declareColumn(int tableId, int columnIndex) {
+        if (epochRequest.firstSequence() != null) {
+            declarations.add(new Message.DeclareColumn(tableId, columnIndex));
+            sendIfStreaming(declarations.getLast());
+        }
     }
 
     /** Queues whole transactions or the last chunk of one; or, if commits is empty, an earlier chunk. */

@@ -38,6 +38,7 @@ class MessageCodecTest {
             new Message.ResultEnd(5, 8, new Cursor(8, 2), List.of(COLUMNS, List.of()), List.of(0L, 3L)),
             new Message.OpenProducer("payments", 10, 11, 12L, -5),
             new Message.DeclareTable(3, -4),
+            new Message.DeclareColumn(3, 7),
             new Message.AlreadyApplied(5),
             new Message.Refusal(ErrorCode.SEQUENCE_CONFLICT, "conflict", true),
             new Message.Append(true, new byte[] {1}),

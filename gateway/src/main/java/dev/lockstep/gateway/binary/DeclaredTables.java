@@ -8,7 +8,9 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableEvolution;
+import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.query.write.TableUse;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +21,11 @@ import java.util.function.Consumer;
 /** The definitions with which a producer writes. Its changes commit only while none of their names denotes another table or column. */
 final class DeclaredTables {
     private static final int MAX_DECLARATION_COUNT = 1 << 16;
+    private static final int MAX_COLUMN_COUNT = 1600;
 
     private final Map<Integer, DeclaredTable> tablesById = new HashMap<>();
     private int declarationCount;
+    private volatile PersistentMap<Integer, BitSet> givenColumns = PersistentMap.createEmpty();
 
     /** The definitions of one table. Thread-safe. */
     private static final class DeclaredTable {
@@ -58,6 +62,9 @@ final class DeclaredTables {
         if (hashes.contains(declaration.schemaHash())) {
             return;
         }
+        if (earlier == null) {
+            givenColumns = givenColumns.withValue(declaration.tableId(), new BitSet());
+        }
         if (++declarationCount > MAX_DECLARATION_COUNT) {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED, "a producer may write at most %d tables", MAX_DECLARATION_COUNT);
@@ -73,6 +80,25 @@ final class DeclaredTables {
                                     .add(declaration.schemaHash())
                                     .build()));
         }
+    }
+
+    void addDeclaration(Message.DeclareColumn declaration) {
+        BitSet earlier = givenColumns.get(declaration.tableId());
+        if (earlier == null || declaration.columnIndex() < 0 || declaration.columnIndex() >= MAX_COLUMN_COUNT) {
+            throw LockstepException.format(
+                    ErrorCode.PROTOCOL_VIOLATION,
+                    "columnIndex=%d of tableId=%d is no column of a declared table",
+                    declaration.columnIndex(),
+                    declaration.tableId());
+        }
+        BitSet columns = (BitSet) earlier.clone();
+        columns.set(declaration.columnIndex());
+        givenColumns = givenColumns.withValue(declaration.tableId(), columns);
+    }
+
+    /** See {@link dev.lockstep.gateway.ingest.ClientStream#givenColumns}. Thread-safe. */
+    PersistentMap<Integer, BitSet> getGivenColumns() {
+        return givenColumns;
     }
 
     /** Throws HISTORY_MISMATCH unless the definitions that were declared for {@code tableId} are valid in {@code catalog}. */

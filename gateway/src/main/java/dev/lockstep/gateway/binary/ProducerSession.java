@@ -72,7 +72,7 @@ public final class ProducerSession implements CommitListener {
                         ProducerIds.qualify(user, request.producerId()),
                         ProducerEpochs.checkId(request.epochId()),
                         request.firstSequence(),
-                        new ClientStream(request.replayEndSequence()),
+                        new ClientStream(request.replayEndSequence(), declaredTables::getGivenColumns),
                         this);
         stream.setLoginVersion(login.catalogVersion());
     }
@@ -110,6 +110,7 @@ public final class ProducerSession implements CommitListener {
                 }
             }
             case Message.DeclareTable declaration -> declaredTables.addDeclaration(declaration);
+            case Message.DeclareColumn declaration -> declaredTables.addDeclaration(declaration);
             case Message.Rollback _ -> stream.discardChunks();
             default -> throw Connection.createUnexpectedMessageError(message);
         }

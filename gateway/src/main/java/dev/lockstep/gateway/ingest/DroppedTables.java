@@ -16,11 +16,15 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.sequencer.RemovedTables;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -127,14 +131,15 @@ public record DroppedTables(
     /**
      * Returns an identity that is equal for a dropped table and its recreation with the same columns, and that no ALTER TABLE changes.
      *
-     * @param isEncodedByClient whether a retry may be encoded with a later definition than its original, and so lack the dropped columns and have other defaults
+     * @param givenColumns null, unless a retry may be encoded with a later definition than its original, and so lack the dropped columns and have other
+     *     defaults; see {@link ClientStream#givenColumns}
      */
-    TableIdentity getIdentity(int tableId, Catalog catalog, boolean isEncodedByClient) {
+    TableIdentity getIdentity(int tableId, Catalog catalog, @Nullable PersistentMap<Integer, BitSet> givenColumns) {
         Entry dropped = Iterables.getFirst(entriesById.get(tableId), null);
         if (!((dropped == null ? catalog.findRelation(tableId) : dropped.table()) instanceof CatalogTable table)) {
             return new TableIdentity(tableId);
         }
-        if (!isEncodedByClient) {
+        if (givenColumns == null) {
             return new TableIdentity(table.getOriginalSchemaHash());
         }
         List<CatalogTable> versions = Stream.concat(tables.stream().map(Entry::table), catalog.getTables().stream())
@@ -144,7 +149,9 @@ public record DroppedTables(
         return versions.size() == 1
                 ? new TableIdentity(table.getOriginalSchemaHash())
                 : new TableIdentity(
-                        table.getOriginalSchemaHash(), listDroppedColumns(versions), hashDefaults(versions));
+                        table.getOriginalSchemaHash(),
+                        listDroppedColumns(versions),
+                        hashDefaults(versions, givenColumns));
     }
 
     private static Set<Integer> listDroppedColumns(List<CatalogTable> versions) {
@@ -155,13 +162,23 @@ public record DroppedTables(
                 .collect(Collectors.toSet());
     }
 
-    private static SetMultimap<Integer, Long> hashDefaults(List<CatalogTable> versions) {
+    /** A default is encoded like a given value, so only a column that the replay is known to omit may have any of its defaults. */
+    private static SetMultimap<Integer, Long> hashDefaults(
+            List<CatalogTable> versions, PersistentMap<Integer, BitSet> givenColumns) {
+        List<BitSet> declarations = versions.stream()
+                .map(CatalogTable::id)
+                .distinct()
+                .map(givenColumns::get)
+                .filter(Objects::nonNull)
+                .toList();
+        IntPredicate isOmitted =
+                index -> !declarations.isEmpty() && declarations.stream().noneMatch(columns -> columns.get(index));
         SetMultimap<Integer, Long> hashesByColumn = HashMultimap.create();
         ValuePool pool = new ValuePool();
         for (CatalogTable version : versions) {
             List<Expression> defaults = version.defaults();
             for (int index = 0; index < defaults.size(); index++) {
-                if (!Expressions.containsNow(defaults.get(index))) {
+                if (isOmitted.test(index) && !Expressions.containsNow(defaults.get(index))) {
                     hashesByColumn.put(index, pool.hash(Evaluator.evaluateConstant(defaults.get(index), pool)));
                 }
             }

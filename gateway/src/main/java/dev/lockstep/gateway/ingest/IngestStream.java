@@ -260,7 +260,7 @@ public final class IngestStream {
             return resolver == null || state == State.CLOSED
                     ? failedFuture(failure)
                     : service.retryHasher
-                            .hashSegment(bytes, resolver.isReplaying())
+                            .hashSegment(bytes, resolver.findGivenColumns())
                             .thenApply(PendingEntry.HashedChunk::new);
         });
         entry.chunks.add(stored);

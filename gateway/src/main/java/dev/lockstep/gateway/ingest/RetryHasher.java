@@ -7,10 +7,13 @@ import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.transport.Lane;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Hashes retried transactions and their originals. Confined to the event loop, where its futures also complete. */
 final class RetryHasher {
@@ -24,32 +27,33 @@ final class RetryHasher {
         this.executor = service.environment.createComputeExecutor("retry-hash");
     }
 
-    /** See {@link DroppedTables#getIdentity} for {@code isEncodedByClient}. */
-    CompletableFuture<TransactionHashes> hashSegment(byte[] bytes, boolean isEncodedByClient) {
+    /** See {@link DroppedTables#getIdentity} for {@code givenColumns}. */
+    CompletableFuture<TransactionHashes> hashSegment(
+            byte[] bytes, @Nullable PersistentMap<Integer, BitSet> givenColumns) {
         Catalog catalog = service.catalogs.getCatalog();
         return service.loadDroppedTables(catalog)
                 .thenApplyAsync(
                         dropped -> TransactionHashes.hashSegment(
-                                ChangeSegment.wrap(bytes), id -> dropped.getIdentity(id, catalog, isEncodedByClient)),
+                                ChangeSegment.wrap(bytes), id -> dropped.getIdentity(id, catalog, givenColumns)),
                         executor)
                 .whenCompleteAsync((_, _) -> {}, service.environment.getScheduler());
     }
 
     /** Returns the hash of each transaction. Chunks are read one after another, so any size takes the memory of one. */
     CompletableFuture<TransactionHashes> hashChunks(
-            List<? extends PendingEntry.Chunk> chunks, boolean isEncodedByClient) {
-        CompletableFuture<TransactionHashes> hashes = hashChunk(chunks.getFirst(), isEncodedByClient);
+            List<? extends PendingEntry.Chunk> chunks, @Nullable PersistentMap<Integer, BitSet> givenColumns) {
+        CompletableFuture<TransactionHashes> hashes = hashChunk(chunks.getFirst(), givenColumns);
         for (PendingEntry.Chunk chunk : chunks.subList(1, chunks.size())) {
-            hashes = hashes.thenCompose(
-                    prefix -> hashChunk(chunk, isEncodedByClient).thenApply(prefix::appendChunk));
+            hashes = hashes.thenCompose(prefix -> hashChunk(chunk, givenColumns).thenApply(prefix::appendChunk));
         }
         return hashes;
     }
 
-    private CompletableFuture<TransactionHashes> hashChunk(PendingEntry.Chunk chunk, boolean isEncodedByClient) {
+    private CompletableFuture<TransactionHashes> hashChunk(
+            PendingEntry.Chunk chunk, @Nullable PersistentMap<Integer, BitSet> givenColumns) {
         return switch (chunk) {
             case PendingEntry.SavedChunk(BlobSlice slice) ->
-                log.read(slice, Lane.BULK).thenCompose(bytes -> hashSegment(bytes, isEncodedByClient));
+                log.read(slice, Lane.BULK).thenCompose(bytes -> hashSegment(bytes, givenColumns));
             case PendingEntry.HashedChunk(TransactionHashes hashes) -> completedFuture(hashes);
         };
     }

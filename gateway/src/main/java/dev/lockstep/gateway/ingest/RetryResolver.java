@@ -10,6 +10,7 @@ import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.ProducerHistory;
@@ -18,6 +19,7 @@ import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.worker.rpc.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -80,8 +82,14 @@ final class RetryResolver {
     }
 
     /** Returns whether the client encodes an earlier instance's transactions again. Any other retry has the encoding of its original. */
-    boolean isReplaying() {
+    private boolean isReplaying() {
         return client != null && client.replayEndSequence() != null;
+    }
+
+    /** Returns the {@link ClientStream#givenColumns} of a replaying client, and otherwise null. */
+    @Nullable
+    PersistentMap<Integer, BitSet> findGivenColumns() {
+        return isReplaying() ? requireNonNull(client).givenColumns().get() : null;
     }
 
     boolean isKnownApplied(long sequence) {
@@ -256,20 +264,23 @@ final class RetryResolver {
                 maxSequence,
                 leadingEntries.getLast().getLastSequence(),
                 leadingOriginals.getLast().entry().getLastSequence());
+        PersistentMap<Integer, BitSet> givenColumns = findGivenColumns();
         CompletableFuture<long[]> retryHashes = concatenateHashes(leadingEntries.stream()
                 .takeWhile(entry -> entry.getNextSequence() <= endSequence)
                 .map(entry -> hashFromIndex(
-                        entry.chunks.stream().map(CompletableFuture::join).toList(), entry.skipCount)));
+                        entry.chunks.stream().map(CompletableFuture::join).toList(), entry.skipCount, givenColumns)));
         CompletableFuture<long[]> originalHashes = concatenateHashes(leadingOriginals.stream()
                 .map(SequencedEntry::entry)
                 .takeWhile(entry -> entry.getFirstAppliedSequence() <= endSequence)
-                .map(entry -> hashFromIndex(Lists.transform(entry.chunks(), PendingEntry.SavedChunk::new), (int)
-                        Math.max(entry.skipCount(), firstSequence - entry.firstSequence()))));
+                .map(entry -> hashFromIndex(
+                        Lists.transform(entry.chunks(), PendingEntry.SavedChunk::new),
+                        (int) Math.max(entry.skipCount(), firstSequence - entry.firstSequence()),
+                        givenColumns)));
         return retryHashes.thenCompose(retried -> originalHashes.thenCompose(original -> {
             int count = (int) (endSequence - firstSequence + 1);
             int mismatchIndex = Arrays.mismatch(retried, 0, count, original, 0, count);
             if (mismatchIndex == 0) {
-                return resolveMismatch(firstSequence, leadingOriginals.getFirst());
+                return resolveMismatch(entries.getFirst(), leadingOriginals.getFirst());
             }
             return completedFuture(listPositions(
                     leadingOriginals,
@@ -279,17 +290,22 @@ final class RetryResolver {
     }
 
     /** Another encoding proves other content only if the client cannot have encoded the retry with another definition than {@code original}. */
-    private CompletableFuture<List<Verdict>> resolveMismatch(long sequence, SequencedEntry original) {
+    private CompletableFuture<List<Verdict>> resolveMismatch(PendingEntry head, SequencedEntry original) {
+        long sequence = head.getNextSequence();
+        // A chunk that was hashed on its arrival may have had another identity, so any retained change counts.
+        long sinceTimestamp = head.chunks.stream().anyMatch(chunk -> chunk.join() instanceof PendingEntry.HashedChunk)
+                ? 0
+                : original.timestamp();
         if (!isReplaying()) {
             return failAllCopies(createContentError(sequence));
         }
         return service.retryHasher
-                .hashChunks(Lists.transform(original.entry().chunks(), PendingEntry.SavedChunk::new), true)
+                .hashChunks(Lists.transform(original.entry().chunks(), PendingEntry.SavedChunk::new), null)
                 .thenCompose(hashes -> {
                     Catalog catalog = service.catalogs.getCatalog();
                     return service.loadDroppedTables(catalog)
-                            .thenApply(dropped ->
-                                    dropped.hasChangedTable(hashes.getTableIds(), original.timestamp(), catalog));
+                            .thenApply(
+                                    dropped -> dropped.hasChangedTable(hashes.getTableIds(), sinceTimestamp, catalog));
                 })
                 .thenComposeAsync(
                         isChanged -> failAllCopies(
@@ -313,9 +329,12 @@ final class RetryResolver {
         return entries.subList(0, count);
     }
 
-    private CompletableFuture<long[]> hashFromIndex(List<? extends PendingEntry.Chunk> chunks, int firstIndex) {
+    private CompletableFuture<long[]> hashFromIndex(
+            List<? extends PendingEntry.Chunk> chunks,
+            int firstIndex,
+            @Nullable PersistentMap<Integer, BitSet> givenColumns) {
         return service.retryHasher
-                .hashChunks(chunks, isReplaying())
+                .hashChunks(chunks, givenColumns)
                 .thenApply(TransactionHashes::getHashes)
                 .thenApply(hashes -> Arrays.copyOfRange(hashes, firstIndex, hashes.length));
     }

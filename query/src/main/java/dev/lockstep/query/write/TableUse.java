@@ -1,22 +1,23 @@
 package dev.lockstep.query.write;
 
 import com.google.common.collect.Maps;
+import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
-import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,7 @@ import java.util.function.Consumer;
  * @param insertWidth the fewest columns that one of its inserts has
  * @param nullColumns the columns in which it may store NULL
  * @param ruleInputs the columns that its rules read, with the types that they assume
- * @param deferredDefaults by column, the {@linkplain #toFingerprint fingerprint} of the default that its inserts leave to the workers
+ * @param deferredDefaults by column, the {@linkplain ChangeDraft#computeFingerprint fingerprint} of the default that its inserts leave to the workers
  */
 public record TableUse(
         int tableId,
@@ -72,9 +73,7 @@ public record TableUse(
         }
         int insertWidth = shape.getKind().isInsert() ? shape.getWordCount() : Integer.MAX_VALUE;
         Map<Integer, Long> deferredDefaults = shape.getKind().isInsert()
-                ? Maps.toMap(
-                        shape.getSetColumns(),
-                        column -> toFingerprint(group.words().getWord(column, 0)))
+                ? Maps.toMap(shape.getSetColumns(), column -> findCommonWord(group.words(), column))
                 : Map.of();
         return new TableUse(
                 table.id(),
@@ -85,15 +84,12 @@ public record TableUse(
                 deferredDefaults);
     }
 
-    /** A writer sends the value that a deferred default has at time 0. A long value's handle belongs to a pool, so all of those are alike. */
-    private static long toFingerprint(long word) {
-        return Words.isHandle(word) ? Long.MAX_VALUE : word;
-    }
-
-    private static boolean hasFingerprint(Expression defaultValue, long fingerprint) {
-        return Expressions.containsNow(defaultValue)
-                && toFingerprint(Evaluator.evaluateConstant(Expressions.bindNow(defaultValue, 0), new ValuePool()))
-                        == fingerprint;
+    /** Returns NULL, which is no default's fingerprint, if the rows differ in {@code column}. */
+    private static long findCommonWord(Batch rows, int column) {
+        long first = rows.getWord(column, 0);
+        return Arrays.stream(rows.getColumn(column), 0, rows.getRowCount()).allMatch(word -> word == first)
+                ? first
+                : Words.NULL;
     }
 
     private static Set<ColumnReference> listInputs(RowRule rule, int rowWidth) {
@@ -128,7 +124,8 @@ public record TableUse(
         }
         deferredDefaults.forEach((index, fingerprint) -> {
             Column column = table.columns().get(index);
-            if (!column.isDropped() && !hasFingerprint(table.defaults().get(index), fingerprint)) {
+            if (!column.isDropped()
+                    && ChangeDraft.computeFingerprint(table.defaults().get(index)) != fingerprint) {
                 throw LockstepException.format(
                         ErrorCode.HISTORY_MISMATCH,
                         "an insert omits column \"%s\" of table \"%s\", whose default used now() and has changed; call getTable again, and use a new producer",
