@@ -73,7 +73,10 @@ final class Archiver {
     /** Appends the next segment, starts a base if one is due, and returns the interval until the next one. */
     Duration advanceArchive(ArchiveProtocol.ClusterState state) {
         if (log == null) {
-            lastBase = archive.getBases().findLastObject().orElse(null);
+            long lastNumber = archive.getBases().findLastNumber();
+            lastBase = lastNumber < 0
+                    ? null
+                    : archive.getBases().findIntactObject(lastNumber).orElse(null);
             log = new SegmentAppender(cluster, archive, state.history().incarnationId());
         }
         boolean isCaughtUp;

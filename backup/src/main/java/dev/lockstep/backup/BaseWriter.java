@@ -77,18 +77,21 @@ final class BaseWriter {
             LogSegment recent,
             LongFunction<LogSegment> logAwaiter,
             BiFunction<Base, LogSegment, Retention> retentionEditor) {
-        Optional<Base> previous = archive.getBases().findLastObject();
+        long nextNumber = archive.getBases().findLastNumber() + 1;
+        Optional<Base> previous = archive.findNewestIntactBase();
         previous.ifPresent(base -> archive.checkLink(base, recent));
-        long nextNumber = previous.map(base -> base.number() + 1).orElse(0L);
+
         if (number != nextNumber) {
             number = nextNumber;
             writtenPacks.clear();
             previous.ifPresent(base -> writtenPacks.addAll(base.statePacks()));
         }
         // The retention may delete older segments at any time, but a former standby can refer to their input.
-        long oldestNumber = previous.map(Base::firstSegmentNumber).orElse(0L);
+        long oldestNumber = previous.filter(base -> base.number() == number - 1)
+                .map(Base::firstSegmentNumber)
+                .orElseGet(archive.getSegments()::findConsecutiveStartNumber);
         long truncatedTimestamp = cluster.fetchState().truncatedTimestamp();
-        long logStartTimestamp = previous.isEmpty()
+        long logStartTimestamp = number == 0
                 ? 0
                 : archive.findSegment(truncatedTimestamp + 1, oldestNumber, Math.max(oldestNumber, recent.number()))
                         .startTimestamp();
@@ -148,7 +151,13 @@ final class BaseWriter {
                 || archive.findIdentity()
                         .filter(ArchiveIdentity::adoptsContinuousBases)
                         .isPresent()) {
-            return previous.getRetention();
+            // The damaged successor of this base may have ended some of its backups.
+            Retention retention = previous.getRetention();
+            return previous.number() == number - 1
+                    ? retention
+                    : new Retention(
+                            retention.continuousMillis(),
+                            Maps.filterKeys(retention.backups(), Set.copyOf(archive.listBaseNumbers())::contains));
         }
         long lastSegmentNumber = archive.findSegmentBeforeGap(
                         previous, Long.MAX_VALUE, archive.getSegments().findLastNumber())

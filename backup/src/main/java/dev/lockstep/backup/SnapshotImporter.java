@@ -70,12 +70,22 @@ final class SnapshotImporter {
     private Base readNewestBase() {
         long number = archive.getBases().findLastNumber();
         if (newestBase == null || newestBase.number() != number) {
-            Base base = archive.getBases().readObject(number);
-            archivedLeases = Suppliers.memoize(
-                    () -> RestorePoint.readLeases(archive, base).findLeases(LeaseTable.SNAPSHOT_PREFIX));
+            Base base = archive.findNewestIntactBase()
+                    .filter(intact -> intact.number() >= number || hasCurrentSnapshots(intact))
+                    .orElseGet(() -> archive.getBases().readObject(number));
+            archivedLeases = Suppliers.memoize(() -> base.namedSnapshotHash() == 0
+                    ? Map.of()
+                    : RestorePoint.readLeases(archive, base).findLeases(LeaseTable.SNAPSHOT_PREFIX));
             newestBase = base;
         }
         return newestBase;
+    }
+
+    /** Returns whether {@code base} can stand in for a later, damaged one. */
+    private boolean hasCurrentSnapshots(Base base) {
+        return Objects.equals(
+                archive.getSegments().findLastObject().orElseThrow().excerpt().namedSnapshotHash(),
+                base.namedSnapshotHash());
     }
 
     /** Additions come first, so that they can share the runs of a snapshot that has expired since. */

@@ -20,13 +20,22 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the role of the primary among the clusters that share {@code archive}. After an interruption, a repeated call continues. */
-public record Switchover(ClusterConnection cluster, Archive archive) {
+public record Switchover(ClusterConnection cluster, Archive archive, boolean importsSnapshots) {
     private static final long STATUS_TIMEOUT_MILLIS = 10_000;
 
     public Switchover {
         if (archive.getBinding().archiveId() == 0) {
             archive = archive.withCurrentId();
         }
+    }
+
+    public Switchover(ClusterConnection cluster, Archive archive) {
+        this(cluster, archive, true);
+    }
+
+    /** Returns a switchover whose promotion gives up the named snapshots that the standby lacks. */
+    public Switchover withoutSnapshots() {
+        return new Switchover(cluster, archive, false);
     }
 
     /** Uses the archive that the log nodes of {@code cluster} report, which a new leader learns within seconds. */
@@ -106,11 +115,13 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
 
     private void importSnapshots() {
         try {
-            new SnapshotImporter(cluster, archive).importSnapshots();
+            if (importsSnapshots) {
+                new SnapshotImporter(cluster, archive).importSnapshots();
+            }
         } catch (LockstepException failure) {
             throw new LockstepException(
                     failure.getCode(),
-                    "importing the named snapshots failed: %s; --without-archive promotes without them"
+                    "importing the named snapshots failed: %s; --without-snapshots promotes without them"
                             .formatted(failure.getMessage()),
                     failure);
         }

@@ -3,8 +3,10 @@ package dev.lockstep.sequencer;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive records, with what else another cluster needs in order to continue the log after any of them.
@@ -14,6 +16,7 @@ import java.util.Map;
  * @param workerStates by pool; like the following components, as of {@code latestTimestamp}
  * @param sealedTimestamp that of the default pool
  * @param isSynchronous whether no timestamp after the records reaches a client before it is archived
+ * @param namedSnapshotHash see {@link dev.lockstep.storage.LeaseTable#hashSnapshots}; null up to release 0.2.0
  */
 public record LogExcerpt(
         List<LoggedRecord> records,
@@ -23,7 +26,8 @@ public record LogExcerpt(
         ClusterHistory history,
         long sealedTimestamp,
         long latestTimestamp,
-        boolean isSynchronous) {
+        boolean isSynchronous,
+        @Tag(660) @Nullable Long namedSnapshotHash) {
     /** A record, with its catalog's bytes, and the cluster uptime at its commit. */
     public record LoggedRecord(TimestampRecord record, long uptimeMillis) {
         public long getTimestamp() {
@@ -36,7 +40,15 @@ public record LogExcerpt(
 
     public LogExcerpt withoutRecords() {
         return new LogExcerpt(
-                List.of(), retirements, seals, workerStates, history, sealedTimestamp, latestTimestamp, false);
+                List.of(),
+                retirements,
+                seals,
+                workerStates,
+                history,
+                sealedTimestamp,
+                latestTimestamp,
+                false,
+                namedSnapshotHash);
     }
 
     public List<BlobId> listInputBlobs() {

@@ -47,6 +47,8 @@ public final class SequencerClient {
     /** Timestamps lag behind the clock by more than this only after an outage. */
     private static final long MAX_NORMAL_LAG_MILLIS = 2_000;
 
+    private static final long IMPORT_STALL_MILLIS = 5_000;
+
     private static final Duration MIN_PRESENCE_INTERVAL = Duration.ofSeconds(1);
 
     private final Messenger messenger;
@@ -70,6 +72,7 @@ public final class SequencerClient {
     private volatile long seenTimestamp;
     private volatile long catchUpMillis;
     private boolean awaitsArchive;
+    private volatile long seenMillis;
     private volatile @Nullable Long wallOffsetMillis;
     private volatile ClusterHistory history = ClusterHistory.EMPTY;
 
@@ -137,6 +140,16 @@ public final class SequencerClient {
     /** Returns whether clients may see the last strict timestamp only once it is sealed, because the archive is synchronous. */
     public boolean awaitsArchive() {
         return awaitsArchive;
+    }
+
+    /** Returns for how long a standby's log has not grown, or 0 in a primary. Its primary may have issued timestamps since. Thread-safe. */
+    public long getImportStallMillis() {
+        return history.isStandby() ? environment.getClock().getMonotonicMillis() - seenMillis : 0;
+    }
+
+    /** Returns whether this is a standby that has lost its primary or its archive. */
+    public boolean isImportStalled() {
+        return getImportStallMillis() >= IMPORT_STALL_MILLIS;
     }
 
     /** Makes each {@link SequencerProtocol.LeaderProbe} describe a log node's directory. */
@@ -471,7 +484,10 @@ public final class SequencerClient {
         if (end.history() != null && end.history().version() > history.version()) {
             history = end.history();
         }
-        seenTimestamp = Math.max(seenTimestamp, end.timestamp());
+        if (end.timestamp() > seenTimestamp) {
+            seenMillis = environment.getClock().getMonotonicMillis();
+            seenTimestamp = end.timestamp();
+        }
     }
 
     private SequencerProtocol.LeaderProbe createProbe() {

@@ -7,6 +7,8 @@ import dev.lockstep.backup.ArchiveVerifier;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
 import dev.lockstep.backup.Switchover;
+import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.ObjectSeries;
 import dev.lockstep.core.Pools;
@@ -26,6 +28,7 @@ import dev.lockstep.worker.coordinator.StoredTopology;
 import dev.lockstep.worker.topology.HistoryHold;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +46,7 @@ class ArchiveRetentionTest extends ArchiveFixture {
         tools.startAgents(Duration.ZERO, BASE_INTERVAL);
         waitUntilWorkersReleaseInput();
         long secondTimestamp = writeBackup(tools, null);
-        simulation.runFor(BASE_INTERVAL.multipliedBy(3));
+        waitUntilOneBaseFollowsBackups();
 
         assertThat(verifyArchive())
                 .map(ArchiveVerifier.RestorableRange::lastTimestamp)
@@ -67,7 +70,7 @@ class ArchiveRetentionTest extends ArchiveFixture {
             simulation.runFor(BASE_INTERVAL.multipliedBy(2));
             timestamps.add(writeBackup(tools, null));
         }
-        simulation.runFor(BASE_INTERVAL.multipliedBy(2));
+        waitUntilOneBaseFollowsBackups();
 
         assertThat(verifyArchive().getFirst().lastTimestamp()).isEqualTo(timestamps.getLast());
         assertThat(RestorePoint.read(tools.openArchive(), timestamps.getFirst() + 1_000)
@@ -136,6 +139,23 @@ class ArchiveRetentionTest extends ArchiveFixture {
         var _ = tools.startCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
         simulation.runFor(Duration.ofSeconds(3));
         assertThat(fetchStatus().isStandby()).isFalse();
+    }
+
+    @Test
+    void promotesAndContinuesArchiveWhoseNewestBaseIsCorrupt() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        BackupTools standby = startPausedStandby();
+        agents.forEach(SimulatedNode::kill);
+        simulation.runFor(Duration.ofSeconds(1));
+        ObjectSeries<Base> bases = tools.openArchive().getBases();
+        long damagedNumber = bases.findLastNumber();
+        store.getObjects().get(bases.formatName(damagedNumber))[0] ^= 1;
+
+        promoteStandby(standby, 0L);
+        standby.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+
+        simulation.runUntil(() -> bases.findLastNumber() > damagedNumber, TIMEOUT);
+        assertThat(restoreCluster(startEmptyCluster(), null).check()).isEqualTo(SealCheck.MATCHED);
     }
 
     @Test
@@ -213,5 +233,16 @@ class ArchiveRetentionTest extends ArchiveFixture {
         assertThat(verifyArchive()).isNotEmpty();
         assertThat(restoreCluster(startEmptyCluster(), restoredTimestamp).check())
                 .isEqualTo(SealCheck.MATCHED);
+    }
+
+    /** Returns once the continuous archive has deleted all its bases but the newest, among them the last backup's successor. */
+    private void waitUntilOneBaseFollowsBackups() {
+        Archive archive = tools.openArchive();
+        Set<Long> backupNumbers =
+                archive.findBase(Long.MAX_VALUE).getRetention().backups().keySet();
+        simulation.runUntil(
+                () -> archive.listBaseNumbers().size() == backupNumbers.size() + 1
+                        && archive.getBases().findLastNumber() > Collections.max(backupNumbers) + 1,
+                TIMEOUT);
     }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.backup.Backup;
 import dev.lockstep.backup.Restore;
@@ -70,6 +71,34 @@ class SuccessorLimitsTest {
         assertThat(primary.readRows(snapshot, "total").keySet())
                 .map(List::getFirst)
                 .containsExactly(400L);
+    }
+
+    @Test
+    void endsWaitForStepOfPoolOnceNothingIsImported() {
+        primary.runStatement(
+                "CREATE MATERIALIZED VIEW total WITH (pool = 'risk') AS SELECT sum(balance) AS amount FROM accounts");
+        List<SimulatedNode> agents = tools.startAgents(Duration.ofDays(1), Duration.ofSeconds(5));
+        primary.runSeconds(15);
+        EngineCluster standby = startSuccessor(Standby.FOLLOWING);
+        standby.getCluster().addNode(NodeRole.WORKER, "risk");
+        new BackupTools(standby.getCluster(), store).startAgents(Duration.ofDays(1), Duration.ofSeconds(5));
+        primary.runSeconds(10);
+        primary.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::pause);
+        primary.runSeconds(4);
+        agents.forEach(SimulatedNode::kill);
+        primary.runSeconds(6);
+        primary.gateway = standby.pickGateway();
+        Snapshot newest = primary.waitFor(primary.gateway.acquireSnapshot(ReadOptions.STRICT));
+        long startMillis = primary.simulation.getWallMillis();
+
+        assertThatThrownBy(() -> primary.readRows(newest, "total")).hasMessageContaining("was not published");
+
+        assertThat(primary.simulation.getWallMillis() - startMillis).isLessThan(15_000);
+        Snapshot common = primary.waitFor(
+                primary.gateway.acquireSnapshot(new ReadOptions(null, null, 0, 0, null, Set.of("risk"))));
+        assertThat(primary.readRows(common, "total").keySet())
+                .map(List::getFirst)
+                .containsExactly(300L);
     }
 
     @Test

@@ -131,6 +131,17 @@ public final class Archive {
         return bases.readObject(numbers.get((int) laterIndex - 1));
     }
 
+    /** Steps over corrupt bases, so that they prevent neither later ones nor a promotion. */
+    public Optional<Base> findNewestIntactBase() {
+        long lastNumber = bases.findLastNumber();
+        return lastNumber < 0
+                ? Optional.empty()
+                : bases.findIntactObject(lastNumber)
+                        .or(() -> bases.listNumbers().reversed().stream()
+                                .flatMap(number -> bases.findIntactObject(number).stream())
+                                .findFirst());
+    }
+
     /** Returns the first segment in an inclusive range that ends at or after {@code timestamp}, or else the last. */
     public LogSegment findSegment(long timestamp, long firstNumber, long lastNumber) {
         long number = searchFirst(

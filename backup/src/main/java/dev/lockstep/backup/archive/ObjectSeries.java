@@ -102,6 +102,16 @@ public final class ObjectSeries<T> {
         return Optional.of(findLastNumber()).filter(number -> number >= 0).map(this::readObject);
     }
 
+    /** Returns the number from which all objects up to the last one exist. The series must not be empty. */
+    public long findConsecutiveStartNumber() {
+        List<Long> numbers = listNumbers();
+        int index = numbers.size() - 1;
+        while (index > 0 && numbers.get(index - 1) == numbers.get(index) - 1) {
+            index--;
+        }
+        return numbers.get(index);
+    }
+
     /** Returns the numbers of all objects, in ascending order. */
     public List<Long> listNumbers() {
         return listNumbers(0, NUMBER_LIMIT);

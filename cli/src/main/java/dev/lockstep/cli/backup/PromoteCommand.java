@@ -43,6 +43,11 @@ public final class PromoteCommand implements Callable<Integer> {
             description = "Promote even if the views contradict the primary's checksum. All cursors then expire.")
     private boolean acceptsMismatch;
 
+    @Option(
+            names = "--without-snapshots",
+            description = "Give up the primary's named snapshots that the standby cannot import.")
+    private boolean skipsSnapshots;
+
     @Mixin
     private final ClusterTarget target = new ClusterTarget();
 
@@ -56,7 +61,7 @@ public final class PromoteCommand implements Callable<Integer> {
             ClusterConnection connection = access.connect(environment);
             long timestamp = skipsArchive
                     ? Switchover.promoteWithoutArchive(connection, discardAfterTimestamp, catalogEditor)
-                    : Switchover.open(connection).promoteStandby(discardAfterTimestamp, acceptsMismatch, catalogEditor);
+                    : openSwitchover(connection).promoteStandby(discardAfterTimestamp, acceptsMismatch, catalogEditor);
             if (cluster != null) {
                 cluster.waitUntilServing();
             }
@@ -65,5 +70,10 @@ public final class PromoteCommand implements Callable<Integer> {
                     BackupCommand.formatTimestamp(timestamp));
         }
         return 0;
+    }
+
+    private Switchover openSwitchover(ClusterConnection connection) {
+        Switchover switchover = Switchover.open(connection);
+        return skipsSnapshots ? switchover.withoutSnapshots() : switchover;
     }
 }

@@ -19,7 +19,13 @@ public record PoolReader(
             CatalogCache catalogs,
             String pool,
             WorkerClient workers) {
-        Timeline timeline = new Timeline(environment, pool, workers::shouldAwaitStep);
+        // Only a primary can issue the step that a stalled standby lacks.
+        Timeline timeline = new Timeline(
+                environment,
+                pool,
+                elapsedMillis -> sequencer.isImportStalled()
+                        ? CompletableFuture.completedFuture(false)
+                        : workers.shouldAwaitStep(elapsedMillis));
         ViewStates viewStates = new ViewStates(catalogs, timeline, workers);
         return new PoolReader(
                 pool,

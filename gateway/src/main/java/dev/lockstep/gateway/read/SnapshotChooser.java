@@ -39,9 +39,6 @@ public final class SnapshotChooser {
     /** A min_timestamp below this, which is in the year 2001, is a placeholder such as 0 and no cluster's timestamp. */
     private static final long MIN_REAL_TIMESTAMP = 1_000_000_000_000L;
 
-    /** A standby that has imported nothing for this long has lost its primary or its archive. */
-    private static final long IMPORT_STALL_MILLIS = 5_000;
-
     private final Environment environment;
     private final SequencerClient sequencer;
     private final CatalogCache catalogs;
@@ -50,10 +47,7 @@ public final class SnapshotChooser {
     private final CursorValidator cursors;
     private final TimestampAges ages = new TimestampAges();
     private volatile @Nullable Long freshAsOfMillis;
-    /** In a standby, when a probe first returned the newest timestamp. The primary may have issued others since. */
-    private volatile @Nullable Long importStallStartMillis;
 
-    private long probedTimestamp;
     private boolean isProbing;
     private long lastStrictTimestamp;
     private CompletableFuture<Void> gatherEnd = CompletableFuture.completedFuture(null);
@@ -82,7 +76,9 @@ public final class SnapshotChooser {
             return Long.MAX_VALUE;
         }
         return Math.max(
-                Math.max(environment.getClock().getMonotonicMillis() - freshAsOfMillis, getImportStallMillis()),
+                Math.max(
+                        environment.getClock().getMonotonicMillis() - freshAsOfMillis,
+                        sequencer.getImportStallMillis()),
                 getWallMillis() - timeline.getPublishedTimestamp());
     }
 
@@ -184,8 +180,7 @@ public final class SnapshotChooser {
         if (result.isDone() || options.pools().isEmpty()) {
             return;
         }
-        if (getImportStallMillis() < IMPORT_STALL_MILLIS
-                || !sequencer.getHistory().isStandby()) {
+        if (!sequencer.isImportStalled()) {
             environment.getScheduler().schedule(PROBE_INTERVAL, () -> checkImportStall(strict, options, result));
             return;
         }
@@ -198,11 +193,6 @@ public final class SnapshotChooser {
         } catch (LockstepException failure) {
             result.completeExceptionally(failure);
         }
-    }
-
-    private long getImportStallMillis() {
-        Long startMillis = importStallStartMillis;
-        return startMillis == null ? 0 : environment.getClock().getMonotonicMillis() - startMillis;
     }
 
     /** A scan of a table does not wait for the seal by itself. */
@@ -317,12 +307,7 @@ public final class SnapshotChooser {
                 catalogs.acquireStrictSnapshot(),
                 strict -> {
                     isProbing = false;
-                    if (!sequencer.getHistory().isStandby()) {
-                        importStallStartMillis = null;
-                    } else if (strict.timestamp() != probedTimestamp || importStallStartMillis == null) {
-                        importStallStartMillis = sentMillis;
-                    }
-                    probedTimestamp = strict.timestamp();
+
                     timeline.recordSealedTimestamp(sequencer.getSealedTimestamp());
                     ages.addProbe(sentMillis, strict.timestamp());
                     timeline.awaitTimestamp(strict.timestamp()).thenRun(() -> recordFreshness(sentMillis));

@@ -260,7 +260,8 @@ public final class SequencerState implements ReplicatedStateMachine {
                 history,
                 pools.getRegister(Pools.DEFAULT).sealTimestamp(),
                 getLatestTimestamp(),
-                staysSynchronous && archive.isSynchronousAfter(endTimestamp));
+                staysSynchronous && archive.isSynchronousAfter(endTimestamp),
+                leases.hashSnapshots());
     }
 
     public boolean isSynchronous() {
