@@ -7,12 +7,12 @@
 | Memory | Size, with 176 MB of state and a limit of 224 MB |
 |---|---|
 | The rows that a vote evaluates, whether or not the transaction commits | Up to 15 MB for a scan; all rows for changes by key |
-| A large timestamp's input, in addition to the rows that it had already become | 141 MB, so the headroom fell to 0 |
+| A large timestamp's input, in addition to the rows that it had already become | 141 MB, beside rows that grow to 160 MB |
 
 The second also occurs when workers replay a load, as the test's do if their files are corrupted before the first checkpoint, which takes a fast machine. During such an outage the allowance
-only falls, so one sample of 0 refused all writes until the outage had ended.
+only falls, so by the code one sample without headroom refuses all writes until the outage has ended.
 
-**A wrong guess.** The refused `UPDATE` was blamed. The test's `UPDATE` is refused by the gateway: sampled every 20 ms, the workers' headroom did not move in 50 runs. Its scan can, however, find the corruption
+**A wrong guess.** The refused `UPDATE` was blamed. The test's `UPDATE` is refused by the gateway: sampled every 20 ms, the workers' headroom never fell during dozens of runs. Its scan can, however, find the corruption
 of the second replica. CI's failure itself was not reproduced.
 
 **Fix.** The vote uses `Allocator.createTemporary`, which shares the memory and the spill files but is not state. A step counts the larger of its input and its growth.
