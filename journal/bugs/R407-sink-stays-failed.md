@@ -6,6 +6,6 @@
 
 **Cause.** Each attempt committed at the end of the feed's first batch, which still had the duplicate.
 
-**Fix.** After an error of class 22, 23 or 54, the next attempt commits only at or after the timestamp that was published at its start.
+**Fix.** After an error that is not transient, the next attempt commits only at or after the timestamp that was published at its start.
 
 **Test.** `RefusedRowTest`.

@@ -173,7 +173,7 @@ final class KafkaSinkIT extends KafkaFixture {
         new Random(1).nextBytes(bytes);
 
         lockstep.execute(
-                "INSERT INTO middle_rows SELECT id, CASE id WHEN 500 THEN '%s' END FROM generate_series(2, 1000) AS id"
+                "INSERT INTO middle_rows SELECT id, CASE id WHEN 5 THEN '%s' END FROM generate_series(2, 9) AS id"
                         .formatted(HexFormat.of().formatHex(bytes)));
 
         waitForError("middle", "max message size");

@@ -16,8 +16,8 @@ import java.util.List;
 final class AppliedChanges {
     private static final String COMMIT_PREFIX = "previous commit lsn in ";
     private static final String LSN_PREFIX = "change lsn in ";
-    /** Precedes a partition's name in the position that is the record timestamp of its last change in a stream's first transaction. */
-    private static final String TIME_PREFIX = "first transaction time in ";
+    /** Precedes a partition's name in the position that is the time of its last change, in microseconds. */
+    private static final String TIME_PREFIX = "change time in ";
     /** Precedes a topic's name in the position that is the commit LSN of its last truncation. */
     private static final String TRUNCATION_PREFIX = "truncation lsn in ";
 
@@ -71,9 +71,8 @@ final class AppliedChanges {
 
     void addChange(PartitionQueue queue, Change change, Commit commit) {
         raisePosition(getScope(queue, change), change.previousCommitLsn(), change.lsn());
-        if (change.previousCommitLsn() == 0) {
-            positions.putPosition(TIME_PREFIX + formatPartition(queue), change.recordMillis());
-        }
+        positions.putPosition(
+                TIME_PREFIX + formatPartition(queue), getTimeMicros(change.change(), change.recordMillis()));
         if (change.change().operation() == DebeziumChange.Operation.TRUNCATE) {
             positions.putPosition(TRUNCATION_PREFIX + queue.getTopic(), commit.lsn());
         }
@@ -92,13 +91,12 @@ final class AppliedChanges {
         String scope = formatPartition(queue);
         long previousCommitLsn = positions.getPosition(COMMIT_PREFIX + scope);
         long changeLsn = positions.getPosition(LSN_PREFIX + scope);
-        // A row has the LSN of the last streamed message, and a long transaction that follows it can have lower ones.
+        // LSNs alone give no order within a transaction, and a repetition has its original's time.
+        long delayMicros = positions.getPosition(TIME_PREFIX + scope) - getTimeMicros(row.change(), row.recordMillis());
         boolean precedesChange = previousCommitLsn == row.previousCommitLsn()
-                ? changeLsn > row.lsn()
-                        || row.lsn() == previousCommitLsn
-                        || positions.getPosition(TIME_PREFIX + scope) > row.recordMillis()
+                ? delayMicros > 0 || changeLsn > row.lsn()
                 : previousCommitLsn > row.previousCommitLsn();
-        return (changeLsn > 0 && precedesChange)
+        return (changeLsn > 0 && delayMicros >= 0 && precedesChange)
                 || row.getStreamLsn() < positions.getPosition(TRUNCATION_PREFIX + queue.getTopic());
     }
 
@@ -147,6 +145,10 @@ final class AppliedChanges {
             positions.putPosition(COMMIT_PREFIX + scope, previousCommitLsn);
             positions.putPosition(LSN_PREFIX + scope, lsn);
         }
+    }
+
+    private static long getTimeMicros(DebeziumChange change, long recordMillis) {
+        return change.createdMicros() == 0 ? recordMillis * 1000 : change.createdMicros();
     }
 
     private static String getScope(PartitionQueue queue, Change change) {

@@ -94,9 +94,15 @@ final class PartitionQueue implements PositionStore {
         return count;
     }
 
-    /** Returns whether the next event is a change, or there is none before this partition's element of endOffsets. */
+    /** Returns whether the next event is a streamed one, or there is none before this partition's element of endOffsets. */
     boolean hasChangeOrReached(Map<TopicPartition, Long> endOffsets) {
-        return entries.isEmpty() ? hasPassed(endOffsets) : peekEvent() instanceof DebeziumEvent.Change;
+        return entries.isEmpty() ? hasPassed(endOffsets) : hasStreamedEvent();
+    }
+
+    /** Returns whether the next event is a change or the row of an incremental snapshot. */
+    boolean hasStreamedEvent() {
+        return peekEvent() instanceof DebeziumEvent.Change
+                || (peekEvent() instanceof DebeziumEvent.SnapshotRow row && row.isIncremental());
     }
 
     /** Returns whether the next event is well-formed, or there is none before this partition's element of endOffsets. */

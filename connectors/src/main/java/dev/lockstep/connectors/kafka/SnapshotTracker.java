@@ -107,15 +107,14 @@ final class SnapshotTracker {
         }
     }
 
-    /** Returns whether row is of the current snapshot or an incremental one, as far as the head of commitQueue shows. */
+    /** Returns whether row is of the current snapshot, as far as the head of commitQueue shows. */
     boolean isCurrentRow(SnapshotRow row, PartitionQueue commitQueue) {
         long nextCommitMillis = positions.getPosition(NEXT_COMMIT_TIME_NAME);
         if (nextCommitMillis == 0 && commitQueue.peekEvent() instanceof Commit commit) {
             nextCommitMillis = commit.recordMillis();
         }
-        return row.isIncremental()
-                || (row.lsn() == positions.getPosition(LSN_NAME)
-                        && (nextCommitMillis == 0 || row.recordMillis() <= nextCommitMillis));
+        return row.lsn() == positions.getPosition(LSN_NAME)
+                && (nextCommitMillis == 0 || row.recordMillis() <= nextCommitMillis);
     }
 
     /** Notes a row of the current snapshot, which hides the tables from the open transaction on. */
@@ -175,8 +174,7 @@ final class SnapshotTracker {
         }
         // A change at the start of every partition proves that there is no snapshot.
         needsConfirmation = !isDeliveryConfirmed
-                && (hasStarted()
-                        || !tableQueues.stream().allMatch(queue -> queue.peekEvent() instanceof DebeziumEvent.Change));
+                && (hasStarted() || !tableQueues.stream().allMatch(PartitionQueue::hasStreamedEvent));
         if (endOffsets == null && !needsConfirmation && quietTimer.restartIfElapsed()) {
             endOffsets = endOffsetsFetcher.get();
         }

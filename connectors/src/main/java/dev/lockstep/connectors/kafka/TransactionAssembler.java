@@ -54,6 +54,7 @@ final class TransactionAssembler implements RecordHandler {
     private static final long HIDDEN_PART_BYTES = 4 << 20;
 
     private static final long MAX_QUEUED_BYTES = 64 << 20;
+    private static final long NO_TRANSACTION_ID = -1;
     private static final int VALUE_OVERHEAD_BYTES = 100;
     /** A malformed record may belong to a later transaction, so it ends the attempt only once the earlier ones have stopped arriving. */
     private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
@@ -259,7 +260,7 @@ final class TransactionAssembler implements RecordHandler {
         PartitionQueue commits = requireNonNull(commitQueue);
         while (transaction == null && commits.peekEvent() instanceof Commit commit) {
             boolean isDue = nextSnapshotQueue == null
-                    ? snapshot.hasStarted() || snapshot.isComplete() || appliedChanges.hasCommit()
+                    ? hasStreamStarted()
                     : requireNonNull(nextSnapshotQueue.peekSnapshotRow()).followsCommit(commit);
             if (!isDue || tableQueues.values().stream().anyMatch(queue -> queue.awaitsFetchBefore(commit))) {
                 return;
@@ -380,10 +381,13 @@ final class TransactionAssembler implements RecordHandler {
 
     /** Applies the current snapshot's rows and passes the repeated changes at the head of queue, and returns the change that follows them. */
     private @Nullable Change findNextChange(PartitionQueue queue) {
-        PartitionQueue commits = requireNonNull(commitQueue);
         while (true) {
             DebeziumEvent event = queue.peekEvent();
-            if (event instanceof SnapshotRow row && !commits.awaitsFetch() && snapshot.isCurrentRow(row, commits)) {
+            if (event instanceof SnapshotRow row
+                    && row.isIncremental()
+                    && appliedChanges.isSuperseded(NO_TRANSACTION_ID, row.recordMillis())) {
+                removeEvent(queue);
+            } else if (event instanceof SnapshotRow row && isRowDue(row)) {
                 applySnapshotRow(queue, row);
             } else if (!(event instanceof Change change)) {
                 return null;
@@ -394,6 +398,21 @@ final class TransactionAssembler implements RecordHandler {
                 return change;
             }
         }
+    }
+
+    /** The row of an incremental snapshot waits for the first snapshot and the commits before it, like a change. */
+    private boolean isRowDue(SnapshotRow row) {
+        PartitionQueue commits = requireNonNull(commitQueue);
+        if (!row.isIncremental()) {
+            return !commits.awaitsFetch() && snapshot.isCurrentRow(row, commits);
+        }
+        return transaction == null
+                ? hasStreamStarted() && row.previousCommitLsn() <= appliedChanges.getCommitLsn()
+                : row.previousCommitLsn() < transaction.getCommit().lsn();
+    }
+
+    private boolean hasStreamStarted() {
+        return snapshot.hasStarted() || snapshot.isComplete() || appliedChanges.hasCommit();
     }
 
     /** A change with an old LSN and a new commit time is of a restored upstream. It stays queued until its commit shows that gap. */

@@ -129,7 +129,7 @@ public final class ConnectorTask {
         }
     }
 
-    private static boolean isTransient(Exception failure) {
+    public static boolean isTransient(Exception failure) {
         return switch (failure) {
             case ConnectorException exception -> exception.isTransient();
             case LockstepException exception -> exception.getCode().isRetryable();

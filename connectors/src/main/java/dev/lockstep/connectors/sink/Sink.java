@@ -3,6 +3,7 @@ package dev.lockstep.connectors.sink;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.ConnectorTask;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.core.Cursor;
@@ -28,9 +29,6 @@ public final class Sink implements Connector {
 
     /** The failures after which a feed cannot resume from its cursor. */
     private static final Set<ErrorCode> SNAPSHOT_CAUSES = Set.of(ErrorCode.CURSOR_EXPIRED, ErrorCode.LIMIT_EXCEEDED);
-
-    /** The SQLSTATEs with which a target refuses a row: data exceptions, violated constraints and exceeded limits. */
-    private static final String REFUSAL_SQL_STATES = "(22|23|54)...";
 
     private final ConnectorContext context;
     private final GatewayAccess cluster;
@@ -67,7 +65,7 @@ public final class Sink implements Connector {
                     SnapshotSpool spool = new SnapshotSpool()) {
                 copyEvents(feed, spool, target, views);
             } catch (SQLException failure) {
-                hasRefusedRow |= String.valueOf(failure.getSQLState()).matches(REFUSAL_SQL_STATES);
+                hasRefusedRow |= !ConnectorTask.isTransient(failure);
                 throw failure;
             } catch (LockstepException failure) {
                 if (target.getCursor() == null || !SNAPSHOT_CAUSES.contains(failure.getCode())) {

@@ -39,6 +39,36 @@ final class DebeziumReplayTest {
                 .isEmpty();
     }
 
+    /** A transaction's first change can have the LSN of the previous commit, and so has a row that follows it. */
+    @Test
+    void appliesAnIncrementalRowAfterAChangeAtThePreviousCommitsLsn() {
+        KafkaRecord change = createChange(2, "u", 0);
+
+        assertThat(readRecords(List.of(
+                        createChange(1, "u", 0),
+                        createCommit(1, 1),
+                        new KafkaRecord(
+                                PARTITION, 1, change.key(), change.value().replace("20", "11")),
+                        createIncrementalRow(PARTITION, 11),
+                        createCommit(2, 1))))
+                .containsExactly("a|0|2", "a|1|5");
+    }
+
+    @Test
+    void appliesAnIncrementalRowOnlyAfterTheCommitBeforeIt() {
+        assertThat(readRecords(List.of(
+                        createChange(1, "u", 0),
+                        createCommit(1, 1),
+                        createIncrementalRow(new TopicPartition("p.s.a", 1), 21))))
+                .containsExactly("a|0|1");
+    }
+
+    private static KafkaRecord createIncrementalRow(TopicPartition partition, long lsn) {
+        return new KafkaRecord(partition, 1, "{\"id\":1}", """
+                {"op":"r","after":{"id":1,"amount":5},
+                 "source":{"connector":"postgresql","schema":"s","table":"a","snapshot":"incremental","sequence":"[\\"%1$d\\",\\"%1$d\\"]"}}""".formatted(lsn));
+    }
+
     /** The first delivery lacks the change of transaction 2. */
     private static void assertLostChangeIsFound(int keyPaddingBytes) {
         List<KafkaRecord> records = new ArrayList<>();

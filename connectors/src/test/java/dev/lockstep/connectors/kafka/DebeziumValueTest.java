@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.connectors.ConnectorCluster;
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -114,8 +115,8 @@ final class DebeziumValueTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            {'op':'d','before':{'id':0,'body':'other'}}                      | USING INDEX
-            {'op':'d','before':{'id':1,'body':'other'},'source':{'txId':7}}  | may have had two rows
+            {'op':'d','before':{'id':3,'body':'other'}}                      | USING INDEX
+            {'op':'d','before':{'id':1},'source':{'txId':7}}                 | may have had two rows
             {'op':'u','after':{'id':1,'body':null}}                          | unchanged large one
             {'op':'u','after':{'id':1,'body':'__debezium_unavailable_value'}}| may have expired
             """)
@@ -131,6 +132,55 @@ final class DebeziumValueTest {
 
         waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT body FROM %s WHERE id = 2".formatted(name)))
                 .containsExactly("last"));
+    }
+
+    @Test
+    void refusesTheDeletionOfAnInsertedKeyInALaterAttempt() {
+        createSource(
+                "(id int PRIMARY KEY)",
+                "{'op':'c','after':{'id':1},'source':{'txId':7}}",
+                "{'op':'d','before':{'id':1},'source':{'txId':7}}",
+                "{'op':'c','after':{'id':2}}");
+        waitForError("may have had two rows");
+
+        CLUSTER.execute("ALTER SOURCE %s SET (on_error = reject)".formatted(name));
+
+        waitForRows("1", "2");
+    }
+
+    @Test
+    void stopsAtANullBitStringInAnUpdate() {
+        createSource(
+                "(id int PRIMARY KEY, mask text)",
+                addSchema(
+                        "{'field':'mask','type':'bytes','name':'io.debezium.data.Bits'}",
+                        "{'op':'u','after':{'id':1,'mask':null}}"));
+
+        waitForError("unchanged large one");
+    }
+
+    @Test
+    @KnownBug(id = "L770", failure = "the rows after the update")
+    void neverOmitsARowWhoseFirstRecordIsAnUpdateWithAPlaceholder() {
+        assertRowIsCompleteOrRefused(
+                "{'op':'u','after':{'id':1,'body':'%s'}}".formatted(PLACEHOLDER), "the rows after the update");
+    }
+
+    @Test
+    @KnownBug(id = "W774", failure = "the rows after the insert")
+    void neverStoresNullForAGeneratedColumnOfAnEmptySnapshot() {
+        assertRowIsCompleteOrRefused("{'op':'c','after':{'id':1}}", "the rows after the insert");
+    }
+
+    /** event lacks the body of its row, so the source must not reach the following record. */
+    private void assertRowIsCompleteOrRefused(String event, String description) {
+        createSource("(id int PRIMARY KEY, body text)", event, "{'op':'c','after':{'id':2,'body':'last'}}");
+        String query = "SELECT id FROM %s WHERE id = 2".formatted(name);
+        waitUntil(() -> assertThat(fetchLastError().contains("malformed")
+                        || !CLUSTER.queryRows(query).isEmpty())
+                .isTrue());
+
+        assertThat(CLUSTER.queryRows(query)).as(description).isEmpty();
     }
 
     private static String addSchema(String rowFields, String event) {

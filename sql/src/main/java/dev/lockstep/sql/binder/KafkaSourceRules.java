@@ -63,7 +63,8 @@ final class KafkaSourceRules {
                 !isDebezium || hasValue(source, "all_changes_delivered", "true"),
                 "envelope",
                 "needs every change of a table in its topic, and no record shows what Debezium omits by default. Give it skipped.operations=none"
-                        + " for TRUNCATE, publish partitioned tables with publish_via_partition_root, and copy no INHERITS parent."
+                        + " for TRUNCATE, publish partitioned tables with publish_via_partition_root, and copy no INHERITS parent or generated column."
+                        + " A table with large values needs REPLICA IDENTITY FULL while an incremental snapshot adds its rows."
                         + " To confirm that, set all_changes_delivered = true");
     }
 

@@ -146,7 +146,9 @@ public final class AvroDecoder implements RecordDecoder {
             JsonNode value = readValue(field.schema(), depth);
             if (value.isNull()
                     && field.schema().isUnion()
-                    && field.schema().getIndexNamed(Schema.Type.ARRAY.getName()) != null) {
+                    && field.schema().getTypes().stream()
+                            .anyMatch(type -> NullArrayNode.lacksPlaceholder(
+                                    type.getType().getName(), type.getProp("connect.name")))) {
                 value = NullArrayNode.INSTANCE;
             }
             fields.set(

@@ -18,9 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oldRow an object if the event has one. It may have only the replica identity.
  * @param transactionId 0 if it is unknown
+ * @param createdMicros when Debezium created the event, or 0 if it is unknown
  */
 public record DebeziumChange(
-        Operation operation, JsonNode oldRow, JsonNode newRow, byte @Nullable [] recordKey, long transactionId) {
+        Operation operation,
+        JsonNode oldRow,
+        JsonNode newRow,
+        byte @Nullable [] recordKey,
+        long transactionId,
+        long createdMicros) {
     /** Stands for a large value that an update has not changed. */
     static final String PLACEHOLDER = "__debezium_unavailable_value";
     /** The placeholder in columns of text and of bytes in any encoding, and as JSON in arrays of those, of integers, dates and UUIDs, and in an hstore. */
@@ -51,7 +57,8 @@ public record DebeziumChange(
                 event.path("before"),
                 event.path("after"),
                 recordKey,
-                event.path("source").path("txId").asLong());
+                event.path("source").path("txId").asLong(),
+                event.path("ts_us").asLong());
     }
 
     /** Returns whether a field of the new row stands for an unchanged value. */

@@ -34,7 +34,7 @@ public final class DebeziumWriter {
         this.rows = rows;
         this.keyDecoder = keyDecoder;
         snapshotColumns = new SnapshotColumns(this.table, topic, positions);
-        identityCheck = isIdentityConfirmed ? null : new ReplicaIdentityCheck(table, rows);
+        identityCheck = isIdentityConfirmed ? null : new ReplicaIdentityCheck(table, rows, topic, positions);
     }
 
     public TableDefinition getTable() {
@@ -53,8 +53,13 @@ public final class DebeziumWriter {
                 && change.oldRow().isObject()
                 && !rows.getKey(change.oldRow()).equals(rows.getKey(change.newRow()))) {
             for (Operation operation : List.of(Operation.DELETE, Operation.INSERT)) {
-                writeChange(
-                        new DebeziumChange(operation, change.oldRow(), change.newRow(), null, change.transactionId()));
+                writeChange(new DebeziumChange(
+                        operation,
+                        change.oldRow(),
+                        change.newRow(),
+                        null,
+                        change.transactionId(),
+                        change.createdMicros()));
             }
             return;
         }

@@ -114,7 +114,8 @@ public final class JsonDecoder implements RecordDecoder {
         Map<String, UnaryOperator<JsonNode>> conversions = new HashMap<>();
         Set<String> arrayNames = new HashSet<>();
         for (JsonNode field : fields) {
-            if (field.path("type").asText().equals("array")) {
+            if (NullArrayNode.lacksPlaceholder(
+                    field.path("type").asText(), field.path("name").asText())) {
                 arrayNames.add(field.path("field").asText());
             }
             UnaryOperator<JsonNode> conversion = compileSchema(field);

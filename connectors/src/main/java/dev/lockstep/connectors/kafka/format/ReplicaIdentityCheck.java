@@ -1,12 +1,14 @@
 package dev.lockstep.connectors.kafka.format;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import dev.lockstep.connectors.kafka.format.DebeziumChange.Operation;
+import dev.lockstep.connectors.source.PositionStore;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -24,17 +26,25 @@ final class ReplicaIdentityCheck {
     private final CatalogTable table;
     private final RowWriter rows;
     private final Set<Long> insertedKeyHashes = new HashSet<>();
+    private final PositionStore positions;
+    private final String positionName;
+    /** The last transaction of which an earlier attempt has saved inserts, whose keys are unknown. */
+    private final long interruptedTransactionId;
+
     private long transactionId;
 
-    ReplicaIdentityCheck(CatalogTable table, RowWriter rows) {
+    ReplicaIdentityCheck(CatalogTable table, RowWriter rows, String topic, PositionStore positions) {
+        this.positions = positions;
+        positionName = "inserting transaction in " + topic;
+        interruptedTransactionId = requireNonNullElse(positions.getPosition(positionName), 0L);
         this.table = table;
         this.rows = rows;
     }
 
     void checkChange(DebeziumChange change) {
-        if (change.operation() == Operation.DELETE && mayLackKey(change.oldRow())) {
-            throw createError(
-                    "the deleted row has a zero or empty key and other values, as with REPLICA IDENTITY USING INDEX");
+        // A delete with a new row is half of the update of a table without a key, whose old row is whole.
+        if (change.operation() == Operation.DELETE && !change.newRow().isObject() && mayLackKey(change.oldRow())) {
+            throw createError("the deleted row has values besides its key, as with REPLICA IDENTITY USING INDEX");
         } else if (change.operation() == Operation.UPDATE && !change.oldRow().isObject()) {
             change.newRow().properties().forEach(field -> checkUpdatedValue(field.getKey(), field.getValue()));
         } else if (change.transactionId() != 0
@@ -48,8 +58,8 @@ final class ReplicaIdentityCheck {
             return;
         }
         if (value instanceof NullArrayNode) {
-            throw createError("the array \"%s\" is NULL, which Debezium also writes for an unchanged large one"
-                    .formatted(fieldName));
+            throw createError(
+                    "field \"%s\" is NULL, which Debezium also writes for an unchanged large one".formatted(fieldName));
         }
         if (table.retention() != null && DebeziumChange.isPlaceholder(value)) {
             throw createError("the update lacks the unchanged value of \"%s\", and its row may have expired"
@@ -63,8 +73,11 @@ final class ReplicaIdentityCheck {
             transactionId = change.transactionId();
             insertedKeyHashes.clear();
         }
-        boolean isFull = insertedKeyHashes.size() >= MAX_KEY_COUNT;
+        boolean isFull = insertedKeyHashes.size() >= MAX_KEY_COUNT || transactionId == interruptedTransactionId;
         if (change.operation() == Operation.INSERT && !isFull) {
+            if (insertedKeyHashes.isEmpty()) {
+                positions.putPosition(positionName, transactionId);
+            }
             insertedKeyHashes.add(hashKey(change.newRow()));
         } else if (change.operation() == Operation.DELETE
                 && (isFull || insertedKeyHashes.contains(hashKey(change.oldRow())))) {
@@ -79,26 +92,22 @@ final class ReplicaIdentityCheck {
                 .asLong();
     }
 
+    /** Debezium writes a fallback or the default for a key column that the old row lacks, so the key itself shows nothing. */
     private boolean mayLackKey(JsonNode oldRow) {
-        boolean hasFallbackKey = false;
-        boolean hasOtherValue = false;
-        for (Map.Entry<String, JsonNode> field : oldRow.properties()) {
+        return oldRow.propertyStream().anyMatch(field -> {
             JsonNode value = field.getValue();
             Integer column = rows.findColumnIndex(field.getKey());
-            boolean isFallback = FALLBACK_VALUE.matcher(value.asText()).matches();
-            if (column != null && table.definition().primaryKey().contains(column)) {
-                hasFallbackKey |= isFallback;
-            } else {
-                hasOtherValue |= !isFallback && !value.isNull() && !value.isPojo();
-            }
-        }
-        return hasFallbackKey && hasOtherValue;
+            return (column == null || !table.definition().primaryKey().contains(column))
+                    && !value.isNull()
+                    && !value.isPojo()
+                    && !FALLBACK_VALUE.matcher(value.asText()).matches();
+        });
     }
 
     private static LockstepException createError(String problem) {
         return RecordDecoder.createError(
                 "%s. No upstream table may have a replica identity index or a deferrable primary key, and one needs REPLICA IDENTITY FULL"
-                        + " if it has large arrays, or if updates bring rows back into a retention. If that held for all records, run ALTER SOURCE ... SET (replica_identity_confirmed = true)",
+                        + " if it has large arrays, bit strings or geometries, or if updates bring rows back into a retention. If that held for all records, run ALTER SOURCE ... SET (replica_identity_confirmed = true)",
                 problem);
     }
 }
