@@ -54,6 +54,18 @@ final class InterpretedStackDepthTest {
         }
     }
 
+    @Test
+    void answersNestedCallsOverAUnionWhoseSumOfDepthsExceedsTheLimit() {
+        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+            SqlSession session = backend.openSession();
+            Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY); INSERT INTO items VALUES (7)");
+            String query = "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s";
+
+            assertThat(Scripts.runScript(session, query.formatted(formatExpression(250))))
+                    .containsExactlyInAnyOrder("7", "1");
+        }
+    }
+
     /** Each level adds 100 to the depth, so that one inlined expression would overflow any session's stack. */
     @ParameterizedTest
     @ValueSource(
