@@ -59,10 +59,10 @@ final class InterpretedStackDepthTest {
         try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
             SqlSession session = backend.openSession();
             Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY); INSERT INTO items VALUES (7)");
-            String query = "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s";
+            String query = "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s"
+                    .formatted(formatExpression(250));
 
-            assertThat(Scripts.runScript(session, query.formatted(formatExpression(250))))
-                    .containsExactlyInAnyOrder("7", "1");
+            assertThat(Scripts.runScript(session, query)).containsExactlyInAnyOrder("7", "1");
         }
     }
 
