@@ -6,7 +6,7 @@
 
 **Cause.** Debezium skips truncations unless it has `skipped.operations=none`. A transaction that also inserts leaves no trace of one.
 
-**Fix.** `envelope = debezium` is refused until `all_changes_delivered = true` confirms the setting. Sources of earlier releases count as confirmed.
+**Fix.** `envelope = debezium` is refused until `all_changes_delivered = true` confirms the setting. Sources of earlier releases [need it too](W927-stored-debezium-sources-count-as-confirmed.md).
 
 **Rejected.** Stopping at an END record without events: it misses that transaction, and stops at others.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A logical type that does not fit is ignored, as Avro specifies; `big-decimal` and `duration` are converted. A float is widened first. `LogicalValues.convertIsoYear` maps the sentinels and years.
 
-**Test.** `RecordDecoderTest.convertsOnlyTheLogicalTypesThatFit`, `DebeziumValueTest.keepsInfiniteValuesAndExtendedYears`.
+**Test.** `RecordDecoderTest.convertsOnlyTheLogicalTypesThatFit`, `DebeziumWriterTest.widensAnAvroFloatExactly`, `DebeziumValueTest.keepsInfiniteValuesAndExtendedYears`.

@@ -8,6 +8,6 @@
 
 **Fix.** The guess about the key is deleted: any deleted row with other values needs `replica_identity_confirmed`.
 
-**Cost.** New sources of tables with `REPLICA IDENTITY FULL`, or with defaults on `NOT NULL` columns, need that confirmation before their first delete.
+**Cost.** New sources of tables with `REPLICA IDENTITY FULL`, or with defaults on `NOT NULL` columns, need that confirmation before their first delete, until [R928](R928-delete-under-full-identity-stops-source.md).
 
 **Test.** `DebeziumValueTest.stopsAtAnAmbiguousChangeUntilTheIdentityIsConfirmed`.

@@ -9,6 +9,7 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCodec;
 import dev.lockstep.expression.Expressions;
@@ -61,6 +62,7 @@ public final class ChangeDraft {
     private BitSet insertDeferredColumns = new BitSet();
     private @Nullable Template lastUpdate;
     private @Nullable Template insert;
+    private @Nullable Template insertIfAbsent;
     private @Nullable Template delete;
 
     private record Template(
@@ -162,6 +164,36 @@ public final class ChangeDraft {
             insertDeferredColumns = (BitSet) deferredColumns.clone();
         }
         append(insert);
+    }
+
+    /**
+     * Adds an insert that leaves an existing row as it is. Only a source may send it, since validation refuses errors.
+     *
+     * @param errorColumns the omitted columns whose cells get {@code error}. The others get their defaults.
+     * @param nowMillis the value of {@code now()} in those defaults
+     */
+    public void appendInsertIfAbsent(BitSet errorColumns, ErrorCode error, long nowMillis) {
+        for (int column = 0; column < roles.length; column++) {
+            if (errorColumns.get(column)) {
+                columnWords[column] = Words.fromError(error);
+            } else if (roles[column] == null) {
+                putDefault(column);
+                if (timeDependentDefaults.get(column)) {
+                    Expression value =
+                            Expressions.bindNow(target.get().defaults().get(column), nowMillis);
+                    roles[column] = null;
+                    putWord(
+                            Role.VALUE,
+                            column,
+                            Evaluator.create(value, builder.getPool()).evaluate(columnWords));
+                }
+            }
+        }
+        if (insertIfAbsent == null) {
+            insertIfAbsent =
+                    createTemplate(ChangeShape.forInsertOnConflict(table, new RowRule(List.of(), Expressions.TRUE)));
+        }
+        append(insertIfAbsent);
     }
 
     public void appendUpdate() {

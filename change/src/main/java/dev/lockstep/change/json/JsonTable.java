@@ -13,14 +13,17 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.TextInput;
+import java.nio.CharBuffer;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the JSON values of one table's columns and puts them into a {@link ChangeDraft}. */
 public final class JsonTable {
     private static final int MAX_MESSAGE_VALUE_LENGTH = 100;
+    private static final Pattern NONZERO_TIME = Pattern.compile("[T ](?=\\d\\d?:)[0:.]*+[1-9]");
 
     public final ChangeDraft draft;
 
@@ -31,6 +34,7 @@ public final class JsonTable {
     private final Map<String, Integer> indexesByName = new HashMap<>();
 
     private byte[] asciiScratch = new byte[64];
+    private boolean requiresExactValues;
 
     public JsonTable(TargetTable target, ChangeSegmentBuilder builder) {
         this.table = target.definition();
@@ -41,6 +45,11 @@ public final class JsonTable {
         for (int index : table.listVisibleColumns()) {
             indexesByName.put(table.columns().get(index).name().intern(), index);
         }
+    }
+
+    /** Refuses each later value that its column would round: a number with more decimal places, or a date with a time. */
+    public void requireExactValues() {
+        requiresExactValues = true;
     }
 
     /** Starts a change, forgetting any that a failure left unfinished. */
@@ -89,8 +98,20 @@ public final class JsonTable {
             throw LockstepException.format(ErrorCode.DATATYPE_MISMATCH, "the column has type %s", type);
         }
         long word = parseText(type, text, offset, length);
-        if (role == ChangeDraft.Role.ADDEND && type.kind() == TypeKind.NUMERIC && type.isFixedPoint()) {
-            checkExactAddend(word, type, text, offset, length);
+        // SQL would round a sum, which can differ from adding the rounded amount.
+        if (role == ChangeDraft.Role.ADDEND && isRounded(word, type, text, offset, length)) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "an amount to add must have at most %d decimal digits",
+                    type.scale());
+        }
+        if (requiresExactValues
+                && (isRounded(word, type, text, offset, length) || hasDiscardedTime(type, text, offset, length))) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "type %s would round it; drop the source, alter the column's type, and create the source with"
+                            + " its position as start_offsets",
+                    type);
         }
         return word;
     }
@@ -113,24 +134,26 @@ public final class JsonTable {
         return TextInput.parse(value, type, pool);
     }
 
-    /** SQL would round the sum, which can differ from adding the rounded amount. */
-    private void checkExactAddend(long word, DataType type, char[] text, int offset, int length) {
+    private static boolean hasDiscardedTime(DataType type, char[] text, int offset, int length) {
+        return type.kind() == TypeKind.DATE
+                && NONZERO_TIME.matcher(CharBuffer.wrap(text, offset, length)).find();
+    }
+
+    private boolean isRounded(long word, DataType type, char[] text, int offset, int length) {
+        if (type.kind() != TypeKind.NUMERIC || !type.isFixedPoint()) {
+            return false;
+        }
         int fractionLength = -1;
         boolean hasExponent = false;
         for (int index = offset; index < offset + length; index++) {
             fractionLength += fractionLength >= 0 || text[index] == '.' ? 1 : 0;
             hasExponent |= text[index] == 'e' || text[index] == 'E';
         }
-        if ((hasExponent || fractionLength > type.scale())
+        return (hasExponent || fractionLength > type.scale())
                 && Values.toBigDecimal(word, type, pool)
                                 .compareTo(Values.toBigDecimal(
                                         parseText(DataType.NUMERIC, text, offset, length), DataType.NUMERIC, pool))
-                        != 0) {
-            throw LockstepException.format(
-                    ErrorCode.INVALID_PARAMETER_VALUE,
-                    "an amount to add must have at most %d decimal digits",
-                    type.scale());
-        }
+                        != 0;
     }
 
     private static String quoteValue(JsonToken token, String text) {

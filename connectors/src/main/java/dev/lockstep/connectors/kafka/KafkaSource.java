@@ -7,6 +7,7 @@ import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.sql.binder.KafkaSourceRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ public final class KafkaSource implements Connector {
             // attempt.
             writer.requireUnaltered(context.getDefinition());
             reportStoppedPosition(writer);
+            KafkaSourceRules.checkDeliveryConfirmation(context.getDefinition());
             String configuredServers = context.getOption("bootstrap_servers");
             String servers = configuredServers;
             int changeCount = 0;

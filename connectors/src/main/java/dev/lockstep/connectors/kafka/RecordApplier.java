@@ -7,10 +7,12 @@ import dev.lockstep.change.json.JsonTransactionReader;
 import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.connectors.kafka.format.DebeziumChange;
 import dev.lockstep.connectors.kafka.format.DebeziumWriter;
+import dev.lockstep.connectors.kafka.format.MissingConfirmationException;
 import dev.lockstep.connectors.kafka.format.RecordDecoder;
 import dev.lockstep.connectors.kafka.format.RecordFormat;
 import dev.lockstep.connectors.kafka.format.RowWriter;
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.Drafts;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
@@ -62,6 +64,8 @@ final class RecordApplier implements RecordHandler {
             reader.addChanges(key, value);
         } catch (LockstepException | IOException failure) {
             rejectRecord(cursor, String.valueOf(failure.getMessage()));
+        } catch (MissingConfirmationException failure) {
+            throw stopAtRecord(cursor, failure.getMessage());
         }
     }
 
@@ -78,17 +82,22 @@ final class RecordApplier implements RecordHandler {
     @Override
     public void rejectRecord(PartitionCursor cursor, String error) {
         TopicPartition partition = cursor.getPartition();
-        writer.rollBackTransaction();
         if (context.getOption("on_error").equals("stop")) {
-            cursor.commitMalformedRecord();
-            throw RecordHandler.createRecordError(partition, cursor.getReadOffset(), error);
+            throw stopAtRecord(cursor, error);
         }
+        writer.rollBackTransaction();
         Drafts.insertRow(
                 rejectionDraft,
                 (long) context.getDefinition().id(),
                 (long) partition.partition(),
                 cursor.getReadOffset(),
                 context.redactSecrets(error) + fetchEarlierErrors(partition.partition(), cursor.getReadOffset()));
+    }
+
+    private ConnectorException stopAtRecord(PartitionCursor cursor, @Nullable String error) {
+        writer.rollBackTransaction();
+        cursor.commitMalformedRecord();
+        return RecordHandler.createRecordError(cursor.getPartition(), cursor.getReadOffset(), error);
     }
 
     private ChangeReader createTransactionReader() {

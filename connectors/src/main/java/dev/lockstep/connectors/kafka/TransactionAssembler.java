@@ -13,6 +13,7 @@ import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
 import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
 import dev.lockstep.connectors.kafka.format.DebeziumChange;
 import dev.lockstep.connectors.kafka.format.DebeziumWriter;
+import dev.lockstep.connectors.kafka.format.MissingConfirmationException;
 import dev.lockstep.connectors.kafka.format.RecordDecoder;
 import dev.lockstep.connectors.kafka.format.RecordFormat;
 import dev.lockstep.connectors.runtime.ConnectorContext;
@@ -455,7 +456,7 @@ final class TransactionAssembler implements RecordHandler {
     private void applyEvent(PartitionQueue queue, DebeziumChange change) {
         try {
             requireNonNull(tablesByTopic.get(queue.getTopic())).writeChange(change);
-        } catch (LockstepException failure) {
+        } catch (LockstepException | MissingConfirmationException failure) {
             throw queue.createError(failure.getMessage());
         }
         removeEvent(queue);

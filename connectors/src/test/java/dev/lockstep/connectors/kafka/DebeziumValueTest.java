@@ -1,13 +1,19 @@
 package dev.lockstep.connectors.kafka;
 
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.connectors.ConnectorCluster;
+import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -135,17 +141,30 @@ final class DebeziumValueTest {
     }
 
     @Test
+    void noticesARetentionThatIsSetWhileItRuns() {
+        String insert = "{'op':'c','after':{'id':1,'body':'old'}}";
+        createSource("(id int PRIMARY KEY, body text, sent timestamptz)", insert);
+        waitForRows("1|old|null");
+
+        CLUSTER.execute("ALTER TABLE %s SET (retention = '1 day', retention_column = sent)".formatted(name));
+        setEvents(insert, "{'op':'u','after':{'id':2,'body':'%s'}}".formatted(PLACEHOLDER));
+
+        waitForError("may have expired");
+    }
+
+    @Test
     void refusesTheDeletionOfAnInsertedKeyInALaterAttempt() {
         createSource(
                 "(id int PRIMARY KEY)",
                 "{'op':'c','after':{'id':1},'source':{'txId':7}}",
-                "{'op':'d','before':{'id':1},'source':{'txId':7}}",
-                "{'op':'c','after':{'id':2}}");
-        waitForError("may have had two rows");
+                "junk",
+                "{'op':'d','before':{'id':1},'source':{'txId':7}}");
+        waitForError("offset=1");
 
         CLUSTER.execute("ALTER SOURCE %s SET (on_error = reject)".formatted(name));
 
-        waitForRows("1", "2");
+        waitForError("may have had two rows");
+        waitForRows("1");
     }
 
     @Test
@@ -160,27 +179,95 @@ final class DebeziumValueTest {
     }
 
     @Test
-    @KnownBug(id = "L770", failure = "the rows after the update")
-    void neverOmitsARowWhoseFirstRecordIsAnUpdateWithAPlaceholder() {
-        assertRowIsCompleteOrRefused(
-                "{'op':'u','after':{'id':1,'body':'%s'}}".formatted(PLACEHOLDER), "the rows after the update");
+    void storesAnErrorForTheUnchangedValueOfAnAbsentRow() {
+        List<String> events = new ArrayList<>(List.of(
+                "{'op':'r','after':{'id':2,'amount':1,'body':'old'}}",
+                "{'op':'u','after':{'id':2,'amount':2,'body':'%s'}}".formatted(PLACEHOLDER),
+                "{'op':'u','after':{'id':1,'amount':3,'body':'%s'}}".formatted(PLACEHOLDER)));
+        createSource(
+                "(id int PRIMARY KEY, amount int, body text NOT NULL, is_new bool DEFAULT (now() > '2020-01-01'))",
+                events.toArray(String[]::new));
+        waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT id, amount, is_new FROM " + name))
+                .containsExactlyInAnyOrder("1|3|t", "2|2|t"));
+        assertThatThrownBy(() -> CLUSTER.queryRows("SELECT body FROM " + name))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNREPRESENTABLE_SOURCE_VALUE);
+
+        events.add("{'op':'r','after':{'id':1,'amount':3,'body':'large'}}");
+        setEvents(events.toArray(String[]::new));
+
+        waitForRows("1|3|large|t", "2|2|old|t");
     }
 
     @Test
-    @KnownBug(id = "W774", failure = "the rows after the insert")
-    void neverStoresNullForAGeneratedColumnOfAnEmptySnapshot() {
-        assertRowIsCompleteOrRefused("{'op':'c','after':{'id':1}}", "the rows after the insert");
+    void stopsAtAFirstChangeWithoutAColumnUntilThatIsListedAsLocal() {
+        createSource("(id int PRIMARY KEY, body text DEFAULT 'none')", "junk", "{'op':'c','after':{'id':1}}");
+        waitForError("offset=0");
+        CLUSTER.execute("ALTER SOURCE %s SET (on_error = reject)".formatted(name));
+        waitForError("local_columns = 'body'");
+
+        CLUSTER.execute("ALTER SOURCE %s SET (local_columns = 'body')".formatted(name));
+
+        waitForRows("1|none");
     }
 
-    /** event lacks the body of its row, so the source must not reach the following record. */
-    private void assertRowIsCompleteOrRefused(String event, String description) {
-        createSource("(id int PRIMARY KEY, body text)", event, "{'op':'c','after':{'id':2,'body':'last'}}");
-        String query = "SELECT id FROM %s WHERE id = 2".formatted(name);
-        waitUntil(() -> assertThat(fetchLastError().contains("malformed")
-                        || !CLUSTER.queryRows(query).isEmpty())
-                .isTrue());
+    @Test
+    @KnownBug(id = "W925", failure = "the rows after the insert")
+    void neverStoresNullForAGeneratedColumnThatIsAddedLater() {
+        String firstEvent = "{'op':'r','after':{'id':1}}";
+        createSource("(id int PRIMARY KEY)", firstEvent);
+        waitForRows("1");
+        CLUSTER.execute("ALTER TABLE %s ADD COLUMN doubled int".formatted(name));
 
-        assertThat(CLUSTER.queryRows(query)).as(description).isEmpty();
+        setEvents(firstEvent, "{'op':'c','after':{'id':2}}", "junk");
+
+        waitForError("malformed");
+        assertThat(CLUSTER.queryRows("SELECT id FROM " + name))
+                .as("the rows after the insert")
+                .containsExactly("1");
+    }
+
+    @Test
+    void continuesIfTheTableGetsAColumnBeforeTheUpstream() {
+        createSource("(id int PRIMARY KEY)", "{'op':'c','after':{'id':1}}");
+        waitForRows("1");
+
+        CLUSTER.execute("ALTER TABLE %s ADD COLUMN body text".formatted(name));
+        setEvents(
+                "{'op':'c','after':{'id':1}}",
+                "{'op':'c','after':{'id':2}}",
+                "{'op':'c','after':{'id':3,'body':'new'}}");
+
+        waitForRows("1|null", "2|null", "3|new");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            numeric(9,2) | '1.2300'               | 1.23       | '1.2345'
+            numeric(9,2) | 123e-2                 | 1.23       | 1e-3
+            date         | '2027-01-04T00:00:00Z' | 2027-01-04 | '2027-01-04T00:00:00.5Z'
+            """)
+    void stopsAtAValueThatItsColumnWouldRound(
+            String type, String exactValue, String expectedText, String roundedValue) {
+        createSource(
+                "(id int PRIMARY KEY, value %s)".formatted(type),
+                "{'op':'c','after':{'id':1,'value':%s}}".formatted(exactValue),
+                "{'op':'c','after':{'id':2,'value':%s}}".formatted(roundedValue));
+
+        waitForError("would round it");
+        waitForRows("1|" + expectedText);
+    }
+
+    @Test
+    void stopsASourceOfAnEarlierReleaseUntilDebeziumsSettingsAreConfirmed() {
+        createSource("(id int PRIMARY KEY)");
+        CatalogConnector source = requireNonNull(CLUSTER.getCatalog().findConnector(name));
+        ConnectorContext context = new ConnectorContext(
+                CLUSTER.getAccess(),
+                source.withOptions(Maps.filterKeys(source.options(), key -> !key.equals("all_changes_delivered"))),
+                new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0));
+
+        assertThatThrownBy(new KafkaSource(context)::runAttempt)
+                .hasMessageContaining("set all_changes_delivered = true");
     }
 
     private static String addSchema(String rowFields, String event) {
@@ -188,15 +275,19 @@ final class DebeziumValueTest {
                 .formatted(rowFields, event);
     }
 
-    private void createSource(String tableDefinition, String... events) {
+    private void setEvents(String... events) {
         broker.setState(new FakeBroker.State(
                 List.of(broker),
                 0,
                 Arrays.stream(events).map(event -> event.replace('\'', '"')).toList()));
+    }
+
+    private void createSource(String tableDefinition, String... events) {
+        setEvents(events);
         CLUSTER.execute("""
                 CREATE TABLE %1$s %2$s;
                 CREATE SOURCE %1$s FROM kafka INTO %1$s WITH (bootstrap_servers = '127.0.0.1:%3$d', topic = %4$s, format = json, envelope = debezium,
-                    atomicity = record, nulls_preserved = true, all_changes_delivered = true, unknown_fields = ignore)""".formatted(name, tableDefinition, broker.getPort(), FakeBroker.TOPIC));
+                    atomicity = record, nulls_preserved = true, all_changes_delivered = true, unknown_fields = ignore, local_columns = sent)""".formatted(name, tableDefinition, broker.getPort(), FakeBroker.TOPIC));
     }
 
     private void waitForRows(String... expectedRows) {

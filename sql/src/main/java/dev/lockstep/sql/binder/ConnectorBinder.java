@@ -106,10 +106,18 @@ final class ConnectorBinder {
         return ConnectorTable.addMissingTables(catalog).buildNextVersion().putConnector(altered);
     }
 
-    /** Makes the source that mirrors a table copy it again, unless the new retention drops every row that the old one did. */
+    /**
+     * Restarts the Kafka sources of a table whose retention changes. Makes the source that mirrors it copy it again, unless the new
+     * retention drops every row that the old one did.
+     */
     static void recordRetentionChange(Catalog catalog, CatalogTable altered, Catalog.Builder next) {
         TableRetention previous = catalog.getTable(altered.id()).retention();
         TableRetention current = altered.retention();
+        for (CatalogConnector source : listUsers(catalog, altered)) {
+            if (source.system().equals("kafka") && !Objects.equals(previous, current)) {
+                next.putConnector(source.withNextRevision(Request.RETRY.getOptionName()));
+            }
+        }
         if (previous != null
                 && (current == null
                         || current.columnIndex() != previous.columnIndex()

@@ -46,10 +46,6 @@ final class ConnectorOptions {
     private static final ImmutableSet<String> PASSWORD_NAMES = ImmutableSet.of(
             CatalogConnector.PASSWORD, CatalogConnector.ENCRYPTED_PASSWORD, CatalogConnector.PASSWORD_FILE);
 
-    /** The options of a Kafka source that count as true in one of an earlier release, which lacks them. */
-    private static final ImmutableSet<String> CONFIRMATION_NAMES =
-            ImmutableSet.of("all_changes_delivered", "replica_identity_confirmed");
-
     private final Options options;
     private final Map<String, String> values = new HashMap<>();
 
@@ -83,9 +79,6 @@ final class ConnectorOptions {
     static Map<String, String> alterOptions(
             CatalogConnector connector, Map<String, String> changes, List<String> resetNames) {
         Map<String, String> kept = new HashMap<>(connector.options());
-        if (connector.direction() == Direction.SOURCE && connector.system().equals("kafka")) {
-            CONFIRMATION_NAMES.forEach(name -> kept.putIfAbsent(name, "true"));
-        }
         for (String name : resetNames) {
             if (INTERNAL_NAMES.contains(name) || !(kept.containsKey(name) || PASSWORD_NAMES.contains(name))) {
                 throw Options.createInvalidValue(name, "is not an option of " + connector);
@@ -182,7 +175,9 @@ final class ConnectorOptions {
         takeChoice("atomicity", "transaction", "record");
         takeChoice("snapshot_delivered", "false", "true");
         takeChoice("nulls_preserved", "false", "true");
-        CONFIRMATION_NAMES.forEach(name -> takeChoice(name, "false", "true"));
+        takeChoice("all_changes_delivered", "false", "true");
+        takeChoice("replica_identity_confirmed", "false", "true");
+        takeText("local_columns", "");
         takeChoice("unknown_fields", "error", "ignore");
         takeMatching(
                 "schema_registry_url",

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Checks that the options of a Kafka source, each of which is valid, fit each other and its tables. */
-final class KafkaSourceRules {
+public final class KafkaSourceRules {
     private KafkaSourceRules() {}
 
     static void checkSource(Catalog catalog, CatalogConnector source) {
@@ -59,13 +59,17 @@ final class KafkaSourceRules {
                     "applies only whole transactions, so it excludes atomicity = record, on_error = reject and allow_compaction");
             checkTopics(source, tables.stream().map(CatalogTable::name).toList());
         }
+        checkDeliveryConfirmation(source);
+    }
+
+    /** Throws unless the operator has confirmed Debezium's settings. Release 0.2.0 created sources without that. */
+    public static void checkDeliveryConfirmation(CatalogConnector source) {
         requireOption(
-                !isDebezium || hasValue(source, "all_changes_delivered", "true"),
+                !hasValue(source, "envelope", "debezium") || hasValue(source, "all_changes_delivered", "true"),
                 "envelope",
                 "needs every change of a table in its topic, and no record shows what Debezium omits by default. Give it skipped.operations=none"
                         + " for TRUNCATE, publish partitioned tables with publish_via_partition_root, and copy no INHERITS parent or generated column."
-                        + " A table with large values needs REPLICA IDENTITY FULL while an incremental snapshot adds its rows."
-                        + " To confirm that, set all_changes_delivered = true");
+                        + " To confirm that this has held for all records, set all_changes_delivered = true");
     }
 
     /** The saved positions of several topics belong to exactly those topics. */

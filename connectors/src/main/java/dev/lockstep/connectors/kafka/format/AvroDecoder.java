@@ -77,6 +77,17 @@ public final class AvroDecoder implements RecordDecoder {
         }
     }
 
+    @Override
+    public boolean mayHaveDefault(byte[] bytes) {
+        JsonNode record = decodeBytes(bytes);
+        Schema schema = schemaFinder.apply(ByteBuffer.wrap(bytes).getInt(1));
+        return schema.getType() != Schema.Type.RECORD
+                || schema.getFields().stream()
+                        .anyMatch(field -> field.hasDefaultValue()
+                                ? decodeDefault(field).equals(record.path(field.name()))
+                                : field.schema().getObjectProp("connect.default") != null);
+    }
+
     private JsonNode readValue(Schema schema, int depth) throws IOException {
         if (schema.isUnion()) {
             return readValue(readElement(schema.getTypes()), depth);

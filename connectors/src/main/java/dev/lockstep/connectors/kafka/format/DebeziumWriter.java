@@ -15,7 +15,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Adds Debezium's changes of one table to the open transaction. A LockstepException means that a change does not fit the table. */
+/**
+ * Adds Debezium's changes of one table to the open transaction. A LockstepException means that a change does not fit the table, and a
+ * {@link MissingConfirmationException} that it is ambiguous.
+ */
 public final class DebeziumWriter {
     private final TableDefinition table;
     private final RowWriter rows;
@@ -29,12 +32,15 @@ public final class DebeziumWriter {
             RowWriter rows,
             RecordDecoder keyDecoder,
             PositionStore positions,
+            List<String> localColumnNames,
             boolean isIdentityConfirmed) {
         this.table = table.definition();
         this.rows = rows;
         this.keyDecoder = keyDecoder;
-        snapshotColumns = new SnapshotColumns(this.table, topic, positions);
-        identityCheck = isIdentityConfirmed ? null : new ReplicaIdentityCheck(table, rows, topic, positions);
+        rows.requireExactValues();
+        snapshotColumns = new SnapshotColumns(this.table, topic, positions, localColumnNames);
+        identityCheck =
+                isIdentityConfirmed ? null : new ReplicaIdentityCheck(table, rows, keyDecoder, topic, positions);
     }
 
     public TableDefinition getTable() {
@@ -75,12 +81,12 @@ public final class DebeziumWriter {
 
     private void writeNewRow(DebeziumChange change) {
         BitSet columns = new BitSet();
-        boolean hasPlaceholder = false;
+        BitSet unchangedColumns = new BitSet();
         for (Map.Entry<String, JsonNode> field : change.newRow().properties()) {
             Integer column = rows.findColumnIndex(field.getKey());
             if (column != null) {
                 columns.set(column);
-                hasPlaceholder |= DebeziumChange.isPlaceholder(field.getValue());
+                unchangedColumns.set(column, DebeziumChange.isPlaceholder(field.getValue()));
             }
         }
         if (change.operation() == Operation.READ) {
@@ -88,10 +94,11 @@ public final class DebeziumWriter {
         } else if (change.newRow().isObject()) {
             snapshotColumns.checkColumns(columns);
         }
-        if (!hasPlaceholder) {
+        if (unchangedColumns.isEmpty()) {
             rows.insertRow(change.newRow());
-        } else if (change.operation() == Operation.UPDATE) {
-            rows.updateRow(change.newRow(), DebeziumChange::isPlaceholder);
+        } else if (change.operation() == Operation.UPDATE
+                && table.primaryKey().stream().noneMatch(unchangedColumns::get)) {
+            rows.updateRow(change.newRow(), unchangedColumns);
         } else {
             throw RecordDecoder.createError(
                     "a new row has %s instead of a value; the upstream table needs REPLICA IDENTITY FULL",

@@ -62,6 +62,17 @@ public final class JsonDecoder implements RecordDecoder {
         return convertValue(schemaConversion, root.path("payload"));
     }
 
+    @Override
+    public boolean mayHaveDefault(byte[] bytes) {
+        JsonNode root = parseJson(bytes, 0, bytes.length);
+        JsonNode fields = root.path("schema").path("fields");
+        JsonNode payload = root.path("payload");
+        return !fields.isArray()
+                || fields.valueStream()
+                        .anyMatch(field -> field.path("default")
+                                .equals(payload.path(field.path("field").asText())));
+    }
+
     static JsonNode parseJson(byte[] bytes, int offset, int length) {
         try (JsonParser parser = new SignedZeroParser(MAPPER.createParser(bytes, offset, length))) {
             return requireNonNullElse(MAPPER.readValue(parser, JsonNode.class), NullNode.getInstance());

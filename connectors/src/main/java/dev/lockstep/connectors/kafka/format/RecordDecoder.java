@@ -14,6 +14,9 @@ public interface RecordDecoder {
     /** Throws a LockstepException if bytes is malformed or exceeds a limit. Any other exception says nothing about the record. */
     JsonNode decodeBytes(byte[] bytes);
 
+    /** Returns false only if bytes has the schema of a record, and no field has its default there. It throws like {@link #decodeBytes}. */
+    boolean mayHaveDefault(byte[] bytes);
+
     @FormatMethod
     static LockstepException createError(String format, @Nullable Object... arguments) {
         return new LockstepException(ErrorCode.INVALID_REQUEST, String.format(format, arguments));

@@ -43,7 +43,8 @@ public final class RecordFormat implements AutoCloseable {
                 createRowWriter(table, writer),
                 createDecoder(),
                 writer,
-                Boolean.parseBoolean(context.getOption("replica_identity_confirmed", "true")));
+                context.getDefinition().getListOption("local_columns"),
+                Boolean.parseBoolean(context.getOption("replica_identity_confirmed", "false")));
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.lockstep.connectors.source.PositionStore;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -23,7 +24,12 @@ final class ReplicaIdentityCheck {
     /** What Debezium writes for a NOT NULL column that the old row lacks. */
     private static final Pattern FALLBACK_VALUE = Pattern.compile("|false|[0.-]+|\\\\x|1970-01-01.*");
 
+    /** Includes the fallbacks of all types, and some values that are none. */
+    private static final Pattern POSSIBLE_FALLBACK_VALUE =
+            Pattern.compile("false|[\\p{Punct}0 ]*+Z?|\\\\x0*+|(1970-01-01|1969-12-31).*|P[0A-Z.]*0S");
+
     private final CatalogTable table;
+    private final RecordDecoder keyDecoder;
     private final RowWriter rows;
     private final Set<Long> insertedKeyHashes = new HashSet<>();
     private final PositionStore positions;
@@ -33,7 +39,9 @@ final class ReplicaIdentityCheck {
 
     private long transactionId;
 
-    ReplicaIdentityCheck(CatalogTable table, RowWriter rows, String topic, PositionStore positions) {
+    ReplicaIdentityCheck(
+            CatalogTable table, RowWriter rows, RecordDecoder keyDecoder, String topic, PositionStore positions) {
+        this.keyDecoder = keyDecoder;
         this.positions = positions;
         positionName = "inserting transaction in " + topic;
         interruptedTransactionId = requireNonNullElse(positions.getPosition(positionName), 0L);
@@ -43,8 +51,12 @@ final class ReplicaIdentityCheck {
 
     void checkChange(DebeziumChange change) {
         // A delete with a new row is half of the update of a table without a key, whose old row is whole.
-        if (change.operation() == Operation.DELETE && !change.newRow().isObject() && mayLackKey(change.oldRow())) {
-            throw createError("the deleted row has values besides its key, as with REPLICA IDENTITY USING INDEX");
+        if (change.operation() == Operation.DELETE
+                && !change.newRow().isObject()
+                && hasOtherValues(change.oldRow())
+                && mayLackKey(change)) {
+            throw createError(
+                    "the deleted row has values besides its key, which may be a default, as with REPLICA IDENTITY USING INDEX");
         } else if (change.operation() == Operation.UPDATE && !change.oldRow().isObject()) {
             change.newRow().properties().forEach(field -> checkUpdatedValue(field.getKey(), field.getValue()));
         } else if (change.transactionId() != 0
@@ -92,20 +104,40 @@ final class ReplicaIdentityCheck {
                 .asLong();
     }
 
-    /** Debezium writes a fallback or the default for a key column that the old row lacks, so the key itself shows nothing. */
-    private boolean mayLackKey(JsonNode oldRow) {
+    /** For a key column that the old row lacks, Debezium writes the default in the schema of the record's key, or else a fallback. */
+    private boolean mayLackKey(DebeziumChange change) {
+        byte[] recordKey = change.recordKey();
+        boolean hasFallback = change.oldRow()
+                .propertyStream()
+                .filter(field -> isKeyField(field.getKey()))
+                .map(Map.Entry::getValue)
+                .anyMatch(value -> value.isPojo()
+                        || POSSIBLE_FALLBACK_VALUE.matcher(value.asText()).matches());
+        try {
+            return hasFallback || recordKey == null || keyDecoder.mayHaveDefault(recordKey);
+        } catch (LockstepException _) {
+            // The key has another format.
+            return true;
+        }
+    }
+
+    private boolean isKeyField(String fieldName) {
+        Integer column = rows.findColumnIndex(fieldName);
+        return column != null && table.definition().primaryKey().contains(column);
+    }
+
+    private boolean hasOtherValues(JsonNode oldRow) {
         return oldRow.propertyStream().anyMatch(field -> {
             JsonNode value = field.getValue();
-            Integer column = rows.findColumnIndex(field.getKey());
-            return (column == null || !table.definition().primaryKey().contains(column))
+            return !isKeyField(field.getKey())
                     && !value.isNull()
                     && !value.isPojo()
                     && !FALLBACK_VALUE.matcher(value.asText()).matches();
         });
     }
 
-    private static LockstepException createError(String problem) {
-        return RecordDecoder.createError(
+    private static MissingConfirmationException createError(String problem) {
+        return new MissingConfirmationException(
                 "%s. No upstream table may have a replica identity index or a deferrable primary key, and one needs REPLICA IDENTITY FULL"
                         + " if it has large arrays, bit strings or geometries, or if updates bring rows back into a retention. If that held for all records, run ALTER SOURCE ... SET (replica_identity_confirmed = true)",
                 problem);

@@ -10,14 +10,15 @@ import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.json.JsonTable;
 import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.CatalogTable;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Adds decoded rows to the open transaction, as changes of one table. A LockstepException means that a row does not fit the table. */
@@ -34,6 +35,11 @@ public final class RowWriter {
         this.columns = new JsonTable(new TargetTable(table.definition(), table.defaults()), writer.getBuilder());
         this.keyDecoder = keyDecoder;
         this.ignoresUnknownFields = ignoresUnknownFields;
+    }
+
+    /** See {@link JsonTable#requireExactValues}. */
+    void requireExactValues() {
+        columns.requireExactValues();
     }
 
     @Nullable
@@ -55,7 +61,7 @@ public final class RowWriter {
 
     /** Inserts row, in place of any row with its primary key. */
     public void insertRow(JsonNode row) {
-        putFields(row, (_, _) -> ChangeDraft.Role.VALUE, ignoresUnknownFields);
+        putFields(row, _ -> ChangeDraft.Role.VALUE, ignoresUnknownFields);
         columns.draft.appendInsert();
         writer.sendIfFull();
     }
@@ -83,15 +89,19 @@ public final class RowWriter {
         }
     }
 
-    /** Sets the columns of an existing row, except those whose value isOmitted. */
-    void updateRow(JsonNode row, Predicate<JsonNode> isOmitted) {
+    /** Sets the columns of row except unchangedColumns. If the table lacks the row, those get an error, since their values are unknown. */
+    void updateRow(JsonNode row, BitSet unchangedColumns) {
+        putFields(row, column -> unchangedColumns.get(column) ? null : ChangeDraft.Role.VALUE, ignoresUnknownFields);
+        columns.draft.appendInsertIfAbsent(
+                unchangedColumns, ErrorCode.UNREPRESENTABLE_SOURCE_VALUE, System.currentTimeMillis());
+        writer.sendIfFull();
         int valueCount = putFields(
                 row,
-                (column, value) -> {
+                column -> {
                     if (table.primaryKey().contains(column)) {
                         return ChangeDraft.Role.KEY;
                     }
-                    return isOmitted.test(value) ? null : ChangeDraft.Role.VALUE;
+                    return unchangedColumns.get(column) ? null : ChangeDraft.Role.VALUE;
                 },
                 ignoresUnknownFields);
         if (valueCount > table.primaryKey().size()) {
@@ -101,7 +111,7 @@ public final class RowWriter {
     }
 
     void deleteRow(JsonNode row) {
-        putFields(row, (column, _) -> table.primaryKey().contains(column) ? ChangeDraft.Role.KEY : null, true);
+        putFields(row, column -> table.primaryKey().contains(column) ? ChangeDraft.Role.KEY : null, true);
         columns.draft.appendDelete();
         writer.sendIfFull();
     }
@@ -110,11 +120,9 @@ public final class RowWriter {
         writer.getBuilder().addChange(ChangeShape.forDeleteWhere(table, Expressions.TRUE));
     }
 
-    /** Returns the number of values that it has put. roleFinder gets a column's index and value, and returns null to omit it. */
+    /** Returns the number of values that it has put. roleFinder gets a column's index, and returns null to omit it. */
     private int putFields(
-            JsonNode row,
-            BiFunction<Integer, JsonNode, ChangeDraft.@Nullable Role> roleFinder,
-            boolean allowsUnknownFields) {
+            JsonNode row, IntFunction<ChangeDraft.@Nullable Role> roleFinder, boolean allowsUnknownFields) {
         if (!row.isObject()) {
             throw RecordDecoder.createError(
                     "a row must be an object, but is %.100s", row.isMissingNode() ? "absent" : row);
@@ -126,7 +134,7 @@ public final class RowWriter {
             Integer column = columns.findColumnIndex(field.getKey());
             if (column != null) {
                 hasColumn = true;
-                ChangeDraft.Role role = roleFinder.apply(column, field.getValue());
+                ChangeDraft.Role role = roleFinder.apply(column);
                 if (role != null) {
                     AmbiguousValue.checkValue(field.getKey(), field.getValue());
                     putValue(role, column, field.getValue());

@@ -3,18 +3,22 @@ package dev.lockstep.connectors.kafka.format;
 import dev.lockstep.connectors.source.PositionStore;
 import dev.lockstep.core.TableDefinition;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The columns of a table for which Debezium's snapshots had values. A change without one of them would replace its value by the
- * default. PostgreSQL streams no generated column.
+ * default. PostgreSQL streams no generated column. Without a snapshot's row, only the option {@code local_columns} tells such a column
+ * from one that the upstream lacks.
  */
 final class SnapshotColumns {
     private final TableDefinition table;
     private final String topic;
     private final PositionStore positions;
+    private final List<String> localColumnNames;
     private final BitSet columns = new BitSet();
 
-    SnapshotColumns(TableDefinition table, String topic, PositionStore positions) {
+    SnapshotColumns(TableDefinition table, String topic, PositionStore positions, List<String> localColumnNames) {
+        this.localColumnNames = localColumnNames;
         this.table = table;
         this.topic = topic;
         this.positions = positions;
@@ -32,6 +36,9 @@ final class SnapshotColumns {
 
     /** Throws if the new row of a change lacks one of the columns. */
     void checkColumns(BitSet rowColumns) {
+        if (columns.isEmpty() && table.primaryKey().stream().allMatch(rowColumns::get)) {
+            checkFirstRow(rowColumns);
+        }
         for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
             if (!rowColumns.get(column)) {
                 throw RecordDecoder.createError(
@@ -40,6 +47,22 @@ final class SnapshotColumns {
                         table.columns().get(column).name(), table.name());
             }
         }
+    }
+
+    /** Saves the key's columns if the row passes, so that the table may get a column before the upstream does. */
+    private void checkFirstRow(BitSet rowColumns) {
+        for (int column : table.listVisibleColumns()) {
+            String name = table.columns().get(column).name();
+            if (!rowColumns.get(column) && !localColumnNames.contains(name)) {
+                throw new MissingConfirmationException(
+                        "the change lacks column \"%1$s\" of table \"%2$s\". If that is generated upstream, drop it, and set unknown_fields = ignore."
+                                + " If the upstream lacked it at this change, list it in ALTER SOURCE ... SET (local_columns = '%1$s')",
+                        name, table.name());
+            }
+        }
+        BitSet keyColumns = new BitSet();
+        table.primaryKey().forEach(keyColumns::set);
+        addColumns(keyColumns);
     }
 
     private String formatName(int column) {
