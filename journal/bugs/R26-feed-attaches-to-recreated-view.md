@@ -18,5 +18,5 @@ A later model-run reading found that an id with a fingerprint, as the error even
 
 **Cost.** A history read for an old id. A healthy view that is rebuilt meanwhile ends such a feed, as it ends those with a cursor. An id beyond the retained history starts a new feed.
 
-**Tests.** `ClientCallbacksTest.endsAFeedWithoutACursorWhoseViewIsDroppedDuringAFailover`; `HttpReconnectTest.endsAFeedWithoutACursorWhoseViewIsRecreated` and
+**Tests.** `ClientCallbacksTest.endsAFeedWithoutACursorWhoseViewLosesItsNameDuringAFailover`; `HttpReconnectTest.endsAFeedWithoutACursorWhoseViewIsRecreated` and
 `sendsASnapshotToAFeedWithoutACursorWhoseViewIsRebuilt`.

@@ -10,6 +10,7 @@
 | "Busiest view" and "Steps wait for" on an idle cluster | Shares of almost nothing | The figure is absolute and names the default pool. The worker is named only under load. |
 | A renamed view was "Dropped"; a mistyped filter stayed; -0 showed as 0 | | "Dropped or renamed"; a new filter replaces that of a card in error; the sign is shown |
 
-**Still open.** A view whose name has a comma cannot be watched, because `/v1/subscribe` splits its list at commas. `lockstep demo` prints "Some checks failed" when it gets SIGTERM.
+Two more were fixed later. A view whose name has a comma could not be watched, because `/v1/subscribe` split its list at every comma; it now accepts double quotes. `lockstep demo` printed "Some checks failed" on SIGTERM,
+because its shutdown hook stopped the cluster under the running load.
 
-**Tests.** The console's "shows a pool's lag and its failure", "keeps the other cards live while a pool is down" and "replaces a mistyped filter, and shows a negative zero". The longer window has none.
+**Tests.** `FeedDefinitionTest.subscribesThroughHttpToAViewWhoseNameHasAComma`, `BenchIT.reportsNoFailedChecksWhenTheDemoIsStopped`, and the console's "watches a view whose name has a comma", "shows a pool's lag and its failure", "keeps the other cards live while a pool is down" and "replaces a mistyped filter, and shows a negative zero". The longer window has none.

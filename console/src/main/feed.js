@@ -2,6 +2,7 @@
 
 /** @import { ApiError, FeedEvent, ViewRequest } from "../types.js" */
 import { GatewayError, parseExactJson, sendRequest } from "./api.js";
+import { joinNames } from "./fragment.js";
 
 /** More rows in one view would exhaust the tab's memory. */
 export const MAX_ROW_COUNT = 50_000;
@@ -19,7 +20,7 @@ const UNAVAILABLE_MESSAGE = "Waiting: the view is being built, or its pool is no
  */
 export async function* readEvents(token, views, intervalMillis, signal) {
   const parameters = new URLSearchParams([
-    ["views", views.map((view) => view.name).join(",")],
+    ["views", joinNames(views.map((view) => view.name))],
     ["min_interval_ms", String(intervalMillis)],
     ["max_snapshot_rows", String(MAX_ROW_COUNT * views.length)],
     ...views.filter((view) => view.filter).map((view) => [`filter.${view.name}`, view.filter]),

@@ -9,14 +9,14 @@ function readParameters() {
 /** Returns the filter of each view, by name. */
 export function readViews() {
   const parameters = readParameters();
-  const names = splitNames(parameters.get("views") ?? "");
+  const names = splitNames(parameters.get("views") ?? "").map(unquoteName);
   return new Map(names.map((name) => [name, parameters.get(FILTER_PREFIX + name) ?? ""]));
 }
 
 /** @param {Map<string, string>} filtersByName */
 export function writeViews(filtersByName) {
   const parameters = new URLSearchParams();
-  if (filtersByName.size > 0) parameters.set("views", [...filtersByName.keys()].join(","));
+  if (filtersByName.size > 0) parameters.set("views", joinNames([...filtersByName.keys()]));
   for (const [name, filter] of filtersByName) if (filter) parameters.set(FILTER_PREFIX + name, filter);
   history.replaceState(null, "", `#${parameters.toString()}`);
 }
@@ -35,12 +35,27 @@ export function addView(filtersByName, name, filter) {
   );
 }
 
-/** @param {string} text */
+/**
+ * Splits a list at the commas that are not inside a quoted name.
+ * @param {string} text
+ */
 export function splitNames(text) {
-  return text
-    .split(",")
+  return (text.match(/\s*"(?:[^"]|"")*"\s*(?=,|$)|[^,]+/g) ?? [])
     .map((name) => name.trim())
     .filter((name) => name !== "");
+}
+
+/**
+ * Returns the value of a `views` parameter.
+ * @param {string[]} names
+ */
+export function joinNames(names) {
+  return names.map((name) => (/^\s|[,"]|\s$/.test(name) ? `"${name.replaceAll('"', '""')}"` : name)).join(",");
+}
+
+/** @param {string} name */
+function unquoteName(name) {
+  return /^".*"$/s.test(name) ? name.slice(1, -1).replaceAll('""', '"') : name;
 }
 
 /** Returns the fragment's credentials, if any, and removes them from the URL. */

@@ -6,7 +6,7 @@ import { getElement, getErrorMessage, setText } from "./dom.js";
 import { addView, splitNames, takeCredentials } from "./fragment.js";
 import { changeViews, isCardInError, showViews, updateViewAges } from "./live-views.js";
 import { initializeSqlEditor, resetSqlEditor } from "./sql-editor.js";
-import { resolveViewName } from "./view-status.js";
+import { isListedView, resolveViewName } from "./view-status.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 const TOKEN_KEY = "lockstep.token";
@@ -99,7 +99,8 @@ getElement("sign-in", HTMLFormElement).addEventListener("submit", (event) => {
 getElement("add-view", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   changeViews((views) => {
-    for (const name of splitNames(getInputValue("view-name")).map(resolveViewName)) {
+    const text = getInputValue("view-name");
+    for (const name of (isListedView(text) ? [text] : splitNames(text)).map(resolveViewName)) {
       // The card's filter may be the cause of its error, so the new one replaces it.
       if (isCardInError(name)) views.set(name, "");
       addView(views, name, getInputValue("view-filter").trim());

@@ -71,12 +71,17 @@ export function renderViews(views, cpuRatesByName) {
  * @param {string} text
  */
 export function resolveViewName(text) {
-  if ([...getElement("view-names", HTMLDataListElement).options].some((option) => option.value === text)) return text;
+  if (isListedView(text)) return text;
   return text
     .replace(/"(?:[^"]|"")*"|[A-Z]/g, (part) =>
       part.startsWith('"') ? part.slice(1, -1).replaceAll('""', '"') : part.toLowerCase(),
     )
     .replace(/^public\./, "");
+}
+
+/** @param {string} name */
+export function isListedView(name) {
+  return [...getElement("view-names", HTMLDataListElement).options].some((option) => option.value === name);
 }
 
 /** @param {number} sizeBytes */

@@ -137,6 +137,16 @@ await test("the console", async (context) => {
     await getCard("balances").getByRole("button", { name: "Remove" }).click();
   });
 
+  await context.test("watches a view whose name has a comma", async () => {
+    await runSql(
+      `CREATE MATERIALIZED VIEW "net, ""eur""" AS SELECT count(*) + 4700 AS figure FROM accounts WHERE id = 1`,
+    );
+    await watchView('"net, ""eur"""');
+    await waitForLiveCell("4701");
+    await getCard("net, ").getByRole("button", { name: "Remove" }).click();
+    await runSql(`DROP MATERIALIZED VIEW "net, ""eur"""`);
+  });
+
   await context.test("shows the new headers after columns swap names", async () => {
     await runSql(`CREATE TABLE positions (id int PRIMARY KEY, amount int); INSERT INTO positions VALUES (1, 121);
       CREATE MATERIALIZED VIEW position AS SELECT sum(amount) AS gross, sum(amount) - 1 AS net FROM positions`);

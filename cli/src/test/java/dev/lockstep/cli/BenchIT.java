@@ -77,14 +77,32 @@ final class BenchIT {
                 .hasMessageContaining("FAILED: invariant_Zero sum has the row");
     }
 
-    @Test
-    void keepsTheDemosClusterAfterAViewIsDropped() throws Exception {
-        Path log = directory.resolve("demo.log");
+    private static Process startDemo(Path log) throws Exception {
         ProcessBuilder builder = new ProcessBuilder(CHECKOUT.launcher().toString(), "demo", "--scale", "0.0001")
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
         builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
-        Process demo = builder.start();
+        return builder.start();
+    }
+
+    @Test
+    void reportsNoFailedChecksWhenTheDemoIsStopped() throws Exception {
+        Path log = directory.resolve("demo.log");
+        Process demo = startDemo(log);
+        try {
+            Database.waitUntil(() -> assertThat(log).content().contains("creating the views"));
+            Database.waitUntil(() -> assertThat(log).content().contains("measuring for"));
+        } finally {
+            demo.destroy();
+            demo.waitFor();
+        }
+        assertThat(log).content().doesNotContain("checks failed");
+    }
+
+    @Test
+    void keepsTheDemosClusterAfterAViewIsDropped() throws Exception {
+        Path log = directory.resolve("demo.log");
+        Process demo = startDemo(log);
         try {
             Database.waitUntil(() -> assertThat(log).content().contains("creating the views"));
             Database.waitUntil(() -> assertThat(log).content().contains("measuring for"));

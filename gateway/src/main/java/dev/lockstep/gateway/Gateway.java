@@ -1,7 +1,6 @@
 package dev.lockstep.gateway;
 
 import com.google.common.base.Suppliers;
-import com.google.common.primitives.Longs;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.HeapBudget;
@@ -217,10 +216,15 @@ public final class Gateway implements Backend {
      * has stalled while others publish. A stall of the whole cluster counts only after a grace period.
      */
     public long getOutageMillis() {
-        return Longs.max(
-                timeline.getLocalStallMillis(),
+        return getOutageMillis(List.of());
+    }
+
+    /** Returns the outage for a feed of {@code viewIds}, which a stall of the default pool does not affect while its own pools publish. */
+    public long getOutageMillis(List<Integer> viewIds) {
+        long stallMillis = Math.max(timeline.getLocalStallMillis(), getStallMillis() - CLUSTER_STALL_GRACE_MILLIS);
+        return Math.max(
                 getSequencerOutageMillis(),
-                getStallMillis() - CLUSTER_STALL_GRACE_MILLIS);
+                stallMillis == 0 ? 0 : Math.min(stallMillis, pools.getStallMillis(viewIds)));
     }
 
     /** Returns the time since the sequencers last answered a quorum read or a probe. It does not bound the catalog's age; see {@link #awaitRecentCatalog}. */

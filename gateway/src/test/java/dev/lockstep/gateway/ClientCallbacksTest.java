@@ -29,7 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nothing that a callback does stops the Java client's event loops, and a failover does not change a feed's views. */
 @Timeout(120)
@@ -184,8 +184,13 @@ class ClientCallbacksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void endsAFeedWithoutACursorWhoseViewIsDroppedDuringAFailover(boolean isRecreated) throws Exception {
+    @CsvSource({
+        "DROP MATERIALIZED VIEW @_ratio, false",
+        "DROP MATERIALIZED VIEW @_ratio, true",
+        "ALTER MATERIALIZED VIEW @_ratio RENAME TO @_former, true"
+    })
+    void endsAFeedWithoutACursorWhoseViewLosesItsNameDuringAFailover(String removal, boolean isRecreated)
+            throws Exception {
         String creation =
                 "CREATE MATERIALIZED VIEW %1$s_ratio AS SELECT 1 / balance AS ratio FROM %1$s".formatted(name);
         cluster.administrator.execute(creation);
@@ -198,8 +203,7 @@ class ClientCallbacksTest {
 
         proxy.discardReplies();
         cluster.administrator.execute("DELETE FROM " + name);
-        cluster.administrator.execute(
-                "DROP MATERIALIZED VIEW %s_ratio; %s".formatted(name, isRecreated ? creation : ""));
+        cluster.administrator.execute(removal.replace("@", name) + "; " + (isRecreated ? creation : ""));
         proxy.restoreReplies();
 
         assertThat(LockstepException.from(awaitFailure(subscription)).getCode()).isEqualTo(ErrorCode.VIEW_DROPPED);

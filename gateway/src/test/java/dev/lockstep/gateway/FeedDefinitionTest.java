@@ -9,7 +9,6 @@ import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -70,7 +69,6 @@ class FeedDefinitionTest {
     }
 
     @Test
-    @KnownBug(id = "R426", failure = "does not exist")
     void subscribesThroughHttpToAViewWhoseNameHasAComma() throws IOException {
         execute("CREATE MATERIALIZED VIEW \"@,net\" AS SELECT id FROM @");
         // The limit ends the request as soon as the view has been found.

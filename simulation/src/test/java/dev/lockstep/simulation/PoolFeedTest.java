@@ -133,7 +133,35 @@ class PoolFeedTest {
     }
 
     @Test
-    @KnownBug(id = "R503", failure = "was not published within.*pool=default")
+    void servesFeedsOfHealthyPoolWhileTheDefaultPoolIsDown() {
+        connect(List.of("risk_count"));
+        cluster.engine.getCluster().getWorkers(Pools.DEFAULT).forEach(SimulatedNode::kill);
+        cluster.runSeconds(40);
+        cluster.writeRow("rates", 2, 1);
+        IntegratingSink newSink = new IntegratingSink();
+        newSink.connect(cluster.gateway, List.of("risk_count"));
+        connect(List.of("risk_count"));
+        cluster.writeRow("rates", 3, 1);
+        cluster.runSeconds(2);
+
+        assertThat(List.of(sink, newSink))
+                .allSatisfy(subscriber ->
+                        assertThat(subscriber.rowsByViewName.get("risk_count")).isEqualTo(Map.of(List.of(3L), 1L)));
+        assertThat(getOutageMillis(List.of("risk_count"))).isLessThan(3000);
+        assertThat(getOutageMillis(BOTH_POOLS)).isGreaterThan(10_000);
+    }
+
+    @Test
+    void deliversTheLastWriteThatAPoolSkippedWhileTheDefaultPoolIsDown() {
+        connect(List.of("risk_count"));
+        cluster.engine.getCluster().getWorkers(Pools.DEFAULT).forEach(SimulatedNode::kill);
+        cluster.runWhilePaused("risk", () -> List.of(2, 3, 4, 5).forEach(id -> cluster.writeRow("rates", id, 1)));
+        cluster.runSeconds(5);
+        assertThat(sink.rowsByViewName.get("risk_count")).isEqualTo(Map.of(List.of(5L), 1L));
+    }
+
+    @Test
+    @KnownBug(id = "R503", failure = "the resumed feed has the write")
     void resumesFeedOfHealthyPoolWhileTheDefaultPoolIsDown() {
         connect(List.of("risk_count"));
         cluster.engine.getCluster().getWorkers(Pools.DEFAULT).forEach(SimulatedNode::kill);
@@ -141,7 +169,16 @@ class PoolFeedTest {
         connect(List.of("risk_count"));
         cluster.runSeconds(15);
         assertThat(sink.failure).isNull();
-        assertThat(sink.rowsByViewName.get("risk_count")).isEqualTo(Map.of(List.of(2L), 1L));
+        assertThat(sink.rowsByViewName.get("risk_count"))
+                .as("the resumed feed has the write")
+                .isEqualTo(Map.of(List.of(2L), 1L));
+    }
+
+    private long getOutageMillis(List<String> viewNames) {
+        return cluster.gateway.getOutageMillis(viewNames.stream()
+                .map(name ->
+                        cluster.gateway.getCachedCatalog().getRelation(name).id())
+                .toList());
     }
 
     private void enterErrorBetweenCommonTimestamps(List<String> viewNames) {

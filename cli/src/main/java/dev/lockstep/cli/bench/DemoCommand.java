@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -81,7 +82,12 @@ public final class DemoCommand implements Callable<Integer> {
                     return describeTotals(client);
                 }
             };
-            int status = runWorkload(new ClusterBenchmark(workload, options, observer), cluster);
+            RunReport report = runWorkload(new ClusterBenchmark(workload, options, observer), cluster);
+            if (temporary.isClosed()) {
+                // A signal has stopped the cluster, which is what failed the checks.
+                return 1;
+            }
+            int status = ReportPrinter.printReport(report.figures(), report.failures(), false);
             if (duration == null) {
                 // The cluster may hold the user's own relations, and the user's DDL may be what ended the load.
                 System.err.println("the load has stopped; the cluster runs until Ctrl-C");
@@ -91,14 +97,15 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    private static int runWorkload(ClusterBenchmark benchmark, LocalCluster cluster)
+    private static RunReport runWorkload(ClusterBenchmark benchmark, LocalCluster cluster)
             throws IOException, InterruptedException {
         try {
-            RunReport report = benchmark.run(ClientConfiguration.fromUrl(cluster.getClientUrl()));
-            return ReportPrinter.printReport(report.figures(), report.failures(), false);
+            return benchmark.run(ClientConfiguration.fromUrl(cluster.getClientUrl()));
         } catch (LockstepException | CompletionException failure) {
-            return ReportPrinter.printReport(
-                    Map.of(), List.of(LockstepException.from(failure).toString()), false);
+            return new RunReport(
+                    Map.of(),
+                    new TreeMap<>(),
+                    List.of(LockstepException.from(failure).toString()));
         }
     }
 

@@ -34,6 +34,11 @@ public final class TemporaryCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** Waits for a {@link #close} that is under way. */
+    public synchronized boolean isClosed() {
+        return isClosed;
+    }
+
     /** Stops the nodes and deletes their data. The logs stay if any of them reports an error. */
     @Override
     public synchronized void close() {

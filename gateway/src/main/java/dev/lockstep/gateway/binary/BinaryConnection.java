@@ -27,6 +27,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -58,6 +59,9 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     final ConnectionContext context;
     final Channel channel;
+
+    /** Empty unless the connection has a feed. */
+    List<Integer> feedViewIds = List.of();
 
     private final FrameDecoder decoder = new FrameDecoder(MAX_UNAUTHENTICATED_FRAME_BYTES);
     private State state = State.AWAITING_HELLO;
@@ -281,7 +285,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     private void handleTick() {
         idleMillis += Ticker.TICK_MILLIS;
-        long outageMillis = context.gateway().getOutageMillis();
+        long outageMillis = context.gateway().getOutageMillis(feedViewIds);
         // A busy connection learns of an outage too, since its replies may all be errors.
         outageReportMillis = outageMillis > MIN_REPORTED_OUTAGE_MILLIS ? outageReportMillis + Ticker.TICK_MILLIS : 0;
         if (Math.max(idleMillis, outageReportMillis) > HEARTBEAT_IDLE_MILLIS

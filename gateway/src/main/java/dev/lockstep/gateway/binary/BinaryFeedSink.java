@@ -1,9 +1,9 @@
 package dev.lockstep.gateway.binary;
 
+import com.google.common.collect.Streams;
 import dev.lockstep.client.protocol.FrameEncoder;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.connection.ChannelFeedSink;
 import dev.lockstep.gateway.connection.ConnectionContext;
@@ -48,11 +48,10 @@ final class BinaryFeedSink extends ChannelFeedSink {
                     connection.context.gateway().getHistory(), request.cursor().timestamp(), strict.timestamp());
         }
         Catalog catalog = strict.catalog();
-        for (int viewId : request.viewIds()) {
-            if (catalog.findRelation(viewId) == null) {
-                throw LockstepException.format(ErrorCode.VIEW_DROPPED, "the view with id=%d was dropped", viewId);
-            }
-        }
+        Streams.forEachPair(
+                request.viewIds().stream(),
+                request.views().stream(),
+                (viewId, view) -> FeedViews.getNamedView(catalog, viewId, view.viewName()));
         return request.views().stream()
                 .map(view -> FeedViews.bindView(
                         catalog, connection.getUserName(), view.viewName(), view.predicate(), request.cursor() != null))
@@ -60,6 +59,7 @@ final class BinaryFeedSink extends ChannelFeedSink {
     }
 
     private static void startFeed(BinaryConnection connection, List<FeedView> views, Message.Subscribe request) {
+        connection.feedViewIds = views.stream().map(FeedView::id).toList();
         new BinaryFeedSink(connection, views)
                 .openFeed(
                         connection.context.gateway().getFeeds(),

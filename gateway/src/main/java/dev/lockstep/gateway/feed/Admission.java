@@ -47,15 +47,7 @@ final class Admission {
         CatalogUser user = catalog.getUser(request.userName(), subscriber.loginVersion);
         subscriber.loginVersion = Math.min(subscriber.loginVersion, catalog.getVersion());
         for (FeedView view : request.views()) {
-            CatalogRelation current = catalog.findRelation(view.id());
-            // A client resumes by name, so a feed that outlived its view's name could continue on another view.
-            if (current == null || !current.name().equals(view.name())) {
-                throw LockstepException.format(
-                        ErrorCode.VIEW_DROPPED,
-                        "view \"%s\" was %s",
-                        view.name(),
-                        current == null ? "dropped" : "renamed");
-            }
+            CatalogRelation current = FeedViews.getNamedView(catalog, view.id(), view.name());
             if (!Column.haveSameWords(view.columns(), current.columns())
                     || !Lists.transform(view.columns(), Column::name)
                             .equals(Lists.transform(current.columns(), Column::name))

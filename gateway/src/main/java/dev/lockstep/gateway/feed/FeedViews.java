@@ -4,6 +4,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
@@ -14,6 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** Resolves the views that a client names. */
 public final class FeedViews {
     private FeedViews() {}
+
+    /** Throws unless the view still has {@code name}. A client resumes by name, so a feed that outlived it could continue on another view. */
+    public static CatalogRelation getNamedView(Catalog catalog, int viewId, String name) {
+        CatalogRelation current = catalog.findRelation(viewId);
+        if (current == null || !current.name().equals(name)) {
+            throw LockstepException.format(
+                    ErrorCode.VIEW_DROPPED, "view \"%s\" was %s", name, current == null ? "dropped" : "renamed");
+        }
+        return current;
+    }
 
     /** Binds a view and its optional SQL predicate. The grant is checked first, so errors reveal no columns. */
     public static FeedView bindView(

@@ -14,7 +14,6 @@ import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,9 +21,13 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
 
 /** {@code GET /v1/subscribe}. */
 record SubscribeEndpoint(ConnectionContext context) {
+    /** An element of {@code views}: a name in double quotes, or the text up to the next comma. */
+    private static final Pattern VIEW_NAME = Pattern.compile("\\s*+\"((?:[^\"]++|\"\")*+)\"\\s*+(?=,|$)|[^,]+");
+
     private static final String FILTER_PREFIX = "filter.";
     private static final Set<String> PARAMETER_NAMES = Set.of("views", "after", "min_interval_ms", "max_snapshot_rows");
     private static final long CHECK_INTERVAL_MILLIS = 1000;
@@ -34,9 +37,12 @@ record SubscribeEndpoint(ConnectionContext context) {
     void streamEvents(HttpExchange exchange, Principal principal) {
         exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         Map<String, String> parameters = exchange.getParameters();
-        List<String> viewNames = Arrays.stream(
-                        parameters.getOrDefault("views", "").split(","))
-                .map(String::strip)
+        List<String> viewNames = VIEW_NAME
+                .matcher(parameters.getOrDefault("views", ""))
+                .results()
+                .map(name -> name.group(1) == null
+                        ? name.group().strip()
+                        : name.group(1).replace("\"\"", "\""))
                 .filter(name -> !name.isEmpty())
                 .toList();
         if (viewNames.isEmpty()) {
@@ -94,7 +100,8 @@ record SubscribeEndpoint(ConnectionContext context) {
                 .execute(() ->
                         sink.openFeed(context.gateway().getFeeds(), context.gateway()::awaitRecentCatalog, request));
         exchange.inbox.setInputEndListener(exchange.channel::close);
-        superviseStream(exchange, principal, sink);
+        superviseStream(
+                exchange, principal, sink, views.stream().map(FeedView::id).toList());
     }
 
     /**
@@ -130,11 +137,12 @@ record SubscribeEndpoint(ConnectionContext context) {
         return new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
     }
 
-    private void superviseStream(HttpExchange exchange, Principal principal, EventStreamSink sink) {
+    private void superviseStream(
+            HttpExchange exchange, Principal principal, EventStreamSink sink, List<Integer> viewIds) {
         try {
             while (!exchange.channel.closeFuture().awaitUninterruptibly(CHECK_INTERVAL_MILLIS)) {
                 principal.checkCredentials(context.gateway().getCachedCatalog(), context.gateway());
-                if (context.gateway().getOutageMillis() > MAX_STALL_MILLIS) {
+                if (context.gateway().getOutageMillis(viewIds) > MAX_STALL_MILLIS) {
                     throw createStallError();
                 }
             }

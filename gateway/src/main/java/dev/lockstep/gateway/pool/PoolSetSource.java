@@ -80,7 +80,7 @@ final class PoolSetSource implements FeedSource {
     public CompletableFuture<Snapshot> acquireStrictSnapshot() {
         return callOnEventLoop(() -> feeds.catalogs
                 .acquireStrictSnapshot()
-                .thenCompose(strict -> feeds.readers.advanceSnapshot(strict, listOtherPools())));
+                .thenCompose(strict -> feeds.readers.advanceInPools(strict, new TreeSet<>(pools))));
     }
 
     @Override

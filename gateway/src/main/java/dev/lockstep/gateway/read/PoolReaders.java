@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
@@ -24,6 +25,7 @@ import dev.lockstep.worker.rpc.Futures;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -31,7 +33,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Follows the output of every pool that has had a view, and sends each read to its view's pool. Confined to the event loop, except where noted. */
 public final class PoolReaders {
@@ -103,10 +104,20 @@ public final class PoolReaders {
 
     /** Returns the newest timestamp that the default pool and all of {@code pools} are known to have published, or 0. */
     long findCommonTimestamp(Set<String> pools) {
-        long timestamp = getDefaultReader().timeline().getPublishedTimestamp();
+        return findSharedTimestamp(includeDefault(pools));
+    }
+
+    private static Set<String> includeDefault(Set<String> pools) {
+        return Sets.union(pools, Set.of(Pools.DEFAULT));
+    }
+
+    /** Like {@link #findCommonTimestamp}, but it considers the default pool only if {@code pools} names it. */
+    private long findSharedTimestamp(Set<String> pools) {
+        long timestamp = findSlowestTimeline(pools).getPublishedTimestamp();
         for (long previous = -1; timestamp != previous; ) {
             previous = timestamp;
-            for (String pool : pools) {
+            // The default pool computes every timestamp.
+            for (String pool : Sets.filter(pools, pool -> !Pools.isDefault(pool))) {
                 timestamp = openReader(pool)
                         .cursors()
                         .findRecentTimestamp(timestamp)
@@ -116,26 +127,50 @@ public final class PoolReaders {
         return timestamp;
     }
 
-    /** Returns a snapshot at a timestamp that all of {@code pools} have computed and that is not before {@code strict}, so it is strict too. */
+    /** Returns a snapshot at a timestamp that the default pool and all of {@code pools} compute and that is not before {@code strict}, so it is strict too. */
     public CompletableFuture<Snapshot> advanceSnapshot(Snapshot strict, Set<String> pools) {
-        return pools.isEmpty()
+        return advanceInPools(strict, includeDefault(pools));
+    }
+
+    /** Like {@link #advanceSnapshot}, but it waits for the default pool only if {@code pools} names it. */
+    public CompletableFuture<Snapshot> advanceInPools(Snapshot strict, Set<String> pools) {
+        return pools.stream().allMatch(Pools::isDefault)
                 ? completedFuture(strict)
-                : awaitCommonTimestamp(pools, strict.timestamp())
+                : awaitSharedTimestamp(pools, strict.timestamp())
                         .thenApply(timestamp -> new Snapshot(timestamp, catalogs.getCatalogAt(timestamp)));
     }
 
-    /** The sequencers issue such a timestamp for each step of the slowest pool. A pool that stalls fails the wait. */
     CompletableFuture<Long> awaitCommonTimestamp(Set<String> pools, long minTimestamp) {
-        long timestamp = findCommonTimestamp(pools);
+        return awaitSharedTimestamp(includeDefault(pools), minTimestamp);
+    }
+
+    /** The sequencers issue such a timestamp for each step of the slowest pool. A pool that stalls fails the wait. */
+    private CompletableFuture<Long> awaitSharedTimestamp(Set<String> pools, long minTimestamp) {
+        long timestamp = findSharedTimestamp(pools);
         if (timestamp >= minTimestamp) {
             return completedFuture(timestamp);
         }
-        Timeline slowest = Stream.concat(pools.stream(), Stream.of(Pools.DEFAULT))
+        Timeline slowest = findSlowestTimeline(pools);
+        return slowest.awaitTimestamp(slowest.getPublishedTimestamp() + 1)
+                .thenCompose(_ -> awaitSharedTimestamp(pools, minTimestamp));
+    }
+
+    private Timeline findSlowestTimeline(Set<String> pools) {
+        return pools.stream()
                 .map(pool -> openReader(pool).timeline())
                 .min(Comparator.comparingLong(Timeline::getPublishedTimestamp))
                 .orElseThrow();
-        return slowest.awaitTimestamp(slowest.getPublishedTimestamp() + 1)
-                .thenCompose(_ -> awaitCommonTimestamp(pools, minTimestamp));
+    }
+
+    /** Returns the longest time for which a pool of {@code viewIds} has published nothing, or Long.MAX_VALUE if that is unknown. Thread-safe. */
+    public long getStallMillis(List<Integer> viewIds) {
+        Catalog catalog = catalogs.getCatalog();
+        return viewIds.stream()
+                .map(viewId -> readers.get(catalog.getPlacement(viewId).pool()))
+                .mapToLong(reader ->
+                        reader == null ? Long.MAX_VALUE : reader.timeline().getStallMillis())
+                .max()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Returns whether the backfills of {@code viewIds} have ended at the snapshot, once their pools have passed it. */

@@ -103,6 +103,14 @@ public final class PoolSchedule {
         return entries.values().stream().anyMatch(entry -> entry.control.length > 0 && isDue(entry));
     }
 
+    /** Returns whether a pool has skipped the latest timestamp, and is ready for another. */
+    boolean hasWaitingPool() {
+        return entries.values().stream()
+                .anyMatch(entry -> entry.stepTimestamp < latestTimestamp
+                        && entry.completedTimestamp >= entry.stepTimestamp
+                        && isDue(entry));
+    }
+
     /** Returns whether all of {@code pools} compute the latest timestamp of this term. */
     boolean isLatestComputedBy(Collection<String> pools) {
         return latestPools.containsAll(pools);

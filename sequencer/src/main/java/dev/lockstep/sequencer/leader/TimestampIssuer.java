@@ -262,10 +262,13 @@ public final class TimestampIssuer {
         } else if (isCatchUpStep) {
             dueMillis = pacer.getCatchUpDueMillis(hasWork, hasCatalogChange);
         } else {
+            boolean isCatchingUp = Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis);
             dueMillis = pacer.getDueMillis(
-                    hasWork,
-                    isAdmitting && !isCollectionNeeded && submissions.hasOnlySynchronousInput(),
-                    Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
+                    hasWork, isAdmitting && !isCollectionNeeded && submissions.hasOnlySynchronousInput(), isCatchingUp);
+            if (dueMillis == Pacer.NEVER && pools.hasWaitingPool()) {
+                // Idle timestamps stop while the default pool is down, so this pool would never get the last input.
+                dueMillis = pacer.getDueMillis(true, false, isCatchingUp);
+            }
         }
         long wakeMillis = Longs.min(
                 dueMillis,
