@@ -42,7 +42,9 @@ final class RandomPlanTest {
     private Map<Integer, Multiset<List<Long>>> previousRows = Map.of();
     private Catalog catalog = Catalog.EMPTY;
     private int nextSinkNumber;
-    private boolean hasRecursions;
+    private RandomPlans.Source source = RandomPlans.Source.ANY;
+    private boolean skipsTimestamps;
+    private long previousTimestamp;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("lockstep.firstSeed", 0);
@@ -52,7 +54,16 @@ final class RandomPlanTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
     void matchesFromScratchEvaluationOfRecursions(long seed) {
-        hasRecursions = true;
+        source = RandomPlans.Source.RECURSION;
+        matchesFromScratchEvaluation(seed);
+    }
+
+    /** As in a pool, the tables are ahead of the operators when the deltas of the skipped timestamps arrive. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void matchesFromScratchEvaluationAfterSkippedTimestamps(long seed) {
+        source = RandomPlans.Source.values()[(int) (seed % RandomPlans.Source.values().length)];
+        skipsTimestamps = true;
         matchesFromScratchEvaluation(seed);
     }
 
@@ -70,6 +81,10 @@ final class RandomPlanTest {
                 List<ChangeSegment> segments = Stream.generate(() -> tables.generateSegment(random.nextInt(15)))
                         .limit(random.nextInt(4))
                         .toList();
+                if (skipsTimestamps && !changesPlan && random.nextBoolean()) {
+                    engine.skipTimestamp(timestamp, segments);
+                    continue;
+                }
                 List<StepOutput> outputs =
                         engine.step(timestamp, segments, changesPlan ? changePlan(seed, random) : null);
                 PhysicalPlan plan =
@@ -88,7 +103,7 @@ final class RandomPlanTest {
         for (int count = sinkNumbers.isEmpty() ? 3 : random.nextInt(3); count > 0; count--) {
             sinkNumbers.add(nextSinkNumber++);
         }
-        PhysicalPlan plan = RandomPlans.generatePlan(seed, sinkNumbers, hasRecursions);
+        PhysicalPlan plan = RandomPlans.generatePlan(seed, sinkNumbers, source);
         catalog = TestTables.createCatalog(catalog, plan);
         plansByVersion.put(catalog.getVersion(), plan);
         return catalog;
@@ -112,7 +127,7 @@ final class RandomPlanTest {
                     .containsExactlyElementsOf(expected.getErrors(viewId));
             assertThat(engine.readView(viewId, timestamp, pool)).as(description).isEqualTo(rows);
             if (previousRows.containsKey(viewId)) {
-                assertThat(engine.readView(viewId, timestamp - 1, pool))
+                assertThat(engine.readView(viewId, previousTimestamp, pool))
                         .as(description)
                         .isEqualTo(previousRows.get(viewId));
             }
@@ -126,6 +141,7 @@ final class RandomPlanTest {
                 assertThat(content).as(description).isEqualTo(rows);
             }
         });
+        previousTimestamp = timestamp;
         previousRows = Map.copyOf(Maps.filterKeys(expected.getRowsByView(), feedContents::containsKey));
     }
 

@@ -10,6 +10,7 @@ import static dev.lockstep.dataflow.PlanFixtures.toBigint;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Hashing;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.Calls;
@@ -40,13 +41,24 @@ final class RandomPlans {
     private final PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
     private Random random = new Random(0);
 
+    /** The kind of operator that is below each view's last one. */
+    enum Source {
+        ANY,
+        RECURSION,
+        EXTENSION_JOIN
+    }
+
     /** Returns a plan with one sink per number. A number's views are the same in every plan of one seed. */
-    static PhysicalPlan generatePlan(long seed, Collection<Integer> sinkNumbers, boolean hasRecursions) {
+    static PhysicalPlan generatePlan(long seed, Collection<Integer> sinkNumbers, Source source) {
         RandomPlans plans = new RandomPlans();
         for (int sinkNumber : sinkNumbers) {
             // Two sinks draw the same stream, so that a later plan often extends the operators of an earlier one.
             plans.random = new Random(Hashing.combine(seed, sinkNumber / 2));
-            PhysicalNode stream = hasRecursions ? plans.addRecursion(seed + "/" + sinkNumber / 2) : plans.addStream(2);
+            PhysicalNode stream = switch (source) {
+                case ANY -> plans.addStream(2);
+                case RECURSION -> plans.addRecursion(seed + "/" + sinkNumber / 2);
+                case EXTENSION_JOIN -> plans.addExtensionJoin();
+            };
             plans.random = new Random(Hashing.combine(~seed, sinkNumber));
             plans.addSink(plans.addOperator(stream, 1), VIEW_IDS_PER_SINK * (1 + sinkNumber));
         }
@@ -98,6 +110,34 @@ final class RandomPlans {
             case 9 -> addTemporalFilter(input);
             default -> addJoin(input, depth);
         };
+    }
+
+    /** Joins a table with an index of its keys and a dimension's v. A lookup by id puts both joins in the stage of the scans. */
+    private PhysicalNode addExtensionJoin() {
+        TableDefinition table = TestTables.TABLES.get(random.nextInt(2));
+        List<Integer> lookupKeys = List.of(random.nextInt(2));
+        boolean isColocated = lookupKeys.getFirst() == 0;
+        PhysicalNode keys = builder.addScan(table, List.of(0, 1));
+        PhysicalNode extension = builder.add(
+                new Operator.Join(
+                        JoinKind.LEFT,
+                        lookupKeys,
+                        List.of(0),
+                        Expressions.TRUE,
+                        List.of(0, 3),
+                        Operator.RightAccess.TABLE),
+                isColocated ? keys : exchange(keys, 1),
+                builder.addScan(TestTables.TABLES.get(random.nextInt(2)), List.of(0, 2)));
+        return builder.add(
+                new Operator.Join(
+                        JoinKind.INNER,
+                        List.of(0),
+                        List.of(0),
+                        Expressions.TRUE,
+                        List.of(1, 4, 2),
+                        Operator.RightAccess.EXTENSION),
+                builder.addScan(table, List.of(0, 1, 3)),
+                isColocated ? extension : exchange(extension, 0));
     }
 
     /** Follows edges from k to v % 8. The limits are so low that changes often cross them. */

@@ -76,7 +76,16 @@ final class ReplicatedEngine implements AutoCloseable {
         control = nextControl;
     }
 
-    List<StepOutput> step(long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
+    /** Applies a timestamp only to the tables, as a pool does that skips it. */
+    void skipTimestamp(long timestamp, List<ChangeSegment> segments) {
+        beginStep(
+                segments,
+                assigned -> new StepInput(timestamp, assigned, null, ControlRecord.NONE, 1, catchUpMillis, false));
+        runStages();
+        replicas.forEach(shards -> shards.forEach(Shard::finishStep));
+    }
+
+    private void beginStep(List<ChangeSegment> segments, Function<List<InputSegment>, StepInput> inputFactory) {
         int shardCount = configuration.shardCount();
 
         for (int index = 0; index < shardCount; index++) {
@@ -85,10 +94,13 @@ final class ReplicatedEngine implements AutoCloseable {
                 assigned.add(new InputSegment(order, segments.get(order), 0));
             }
             for (List<Shard> shards : replicas) {
-                shards.get(index)
-                        .beginStep(new StepInput(timestamp, assigned, catalog, control, 1, catchUpMillis, true));
+                shards.get(index).beginStep(inputFactory.apply(assigned));
             }
         }
+    }
+
+    List<StepOutput> step(long timestamp, List<ChangeSegment> segments, @Nullable Catalog catalog) {
+        beginStep(segments, assigned -> new StepInput(timestamp, assigned, catalog, control, 1, catchUpMillis, true));
         runStages();
         List<List<StepOutput>> outputs = replicas.stream()
                 .map(shards -> shards.stream().map(shard -> shard.finishStep()).toList())
