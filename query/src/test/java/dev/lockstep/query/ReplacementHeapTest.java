@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +66,26 @@ final class ReplacementHeapTest {
 
         checkSum("scenario_9", 9);
         assertThat(budget.getHeap().getUsedBytes()).isZero();
+    }
+
+    @Test
+    void countsShortTextsInTheDeltas() {
+        String query = "SELECT id, balance + %s AS balance"
+                + IntStream.range(0, 8)
+                        .mapToObj(index -> ", left(%1$d || note, 120) AS note_%1$d".formatted(index))
+                        .collect(Collectors.joining())
+                + " FROM accounts";
+        runScript(session, "CREATE MATERIALIZED VIEW prefixes AS " + query.formatted(0));
+        for (int factor = 2; factor < 6; factor++) {
+            runScript(
+                    session,
+                    "CREATE MATERIALIZED VIEW prefixes_%1$d AS SELECT *, %1$d FROM prefixes".formatted(factor));
+        }
+
+        assertThatThrownBy(() ->
+                        runScript(session, "CREATE OR REPLACE MATERIALIZED VIEW prefixes AS " + query.formatted(1)))
+                .hasMessageContaining("changed views together exceed max_operator_heap=" + LIMIT_BYTES);
+        checkSum("prefixes_5", 0);
     }
 
     /** A log can have such an adoption from a larger heap, or from release 0.2.0. */

@@ -104,11 +104,6 @@ public final class RowTable {
         return getRowAndIndexBytes() + (undoLog == null ? 0 : undoLog.getSizeBytes());
     }
 
-    /** See {@link TableSummary#sharedValueBytes}. */
-    public long getSharedValueBytes() {
-        return tracker.getSharedValueBytes();
-    }
-
     /** Prepares a table that is still empty for {@code rowCount} rows. */
     public void reserveRows(int rowCount) {
         if (storage.getRowLimit() == 0) {

@@ -4,6 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
+import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.output.DeltaCodec;
@@ -50,6 +51,8 @@ public final class ViewDifference {
     private boolean isStarted;
     private boolean isDiscarded;
     private long scanPosition;
+    /** The total size of the values that the handles of {@link #rows} refer to, once for each cell. */
+    private long valueBytes;
 
     /** A sink of the view, and the operator that feeds it. */
     public record Side(SinkOperator sink, StreamOperator input) {}
@@ -107,8 +110,7 @@ public final class ViewDifference {
     /** Charges {@code owner} for the encoding of the current rows until {@link #replaceDelta}, and returns false if that exceeds the limit. */
     public boolean tryReserveHeap(StreamOperator owner) {
         charge.setOwner(owner);
-        return charge.tryReserveEncodedBytes(
-                (long) rows.getRowCount() * width * Long.BYTES + rows.getSharedValueBytes());
+        return charge.tryReserveEncodedBytes((long) rows.getRowCount() * width * Long.BYTES + valueBytes);
     }
 
     /** Must precede the changes of the timestamp at which the view moves, because the old sink's last delta is not published. */
@@ -137,6 +139,7 @@ public final class ViewDifference {
                             .computeIfAbsent(destination, _ -> new Batch(width))
                             .appendRow(chunk, row, chunk.getWeight(row));
                     rows.remove(rowIds[row]);
+                    valueBytes -= sumValueBytes(chunk, row);
                 }
             }
             partsByShard.forEach((destination, part) -> outbox.addSection(
@@ -214,13 +217,26 @@ public final class ViewDifference {
         int[] rowIds = new int[delta.getRowCount()];
         rows.findOrInsertAll(delta.getColumns(), rowIds.length, rowIds);
         for (int index = 0; index < rowIds.length; index++) {
-            rows.set(rowIds[index], width, rows.get(rowIds[index], width) + sign * delta.getWeight(index));
+            long oldWeight = rows.get(rowIds[index], width);
+            long newWeight = oldWeight + sign * delta.getWeight(index);
+            rows.set(rowIds[index], width, newWeight);
+            if ((oldWeight == 0) != (newWeight == 0)) {
+                valueBytes += (newWeight == 0 ? -1 : 1) * sumValueBytes(delta, index);
+            }
         }
         for (int row : rowIds) {
             if (rows.contains(row) && rows.get(row, width) == 0) {
                 rows.remove(row);
             }
         }
+    }
+
+    private long sumValueBytes(Batch chunk, int row) {
+        long byteCount = 0;
+        for (long[] column : chunk.getColumns()) {
+            byteCount += Words.isHandle(column[row]) ? shard.getPool().getByteCount(column[row]) : 0;
+        }
+        return byteCount;
     }
 
     private int computeShard(Batch chunk, int row) {
