@@ -23,6 +23,7 @@ import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.StorageOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,11 @@ final class ScriptedEngine implements AutoCloseable {
     }
 
     ScriptedEngine(long seed, Duration inputRetention, String... pools) {
-        simulation = new Simulation(seed);
+        this(new Simulation(seed), inputRetention, StorageOptions.DEFAULT, pools);
+    }
+
+    ScriptedEngine(Simulation simulation, Duration inputRetention, StorageOptions storage, String... pools) {
+        this.simulation = simulation;
         EngineShape shape = EngineShape.createSingleGroup(simulation.getRandom());
         engine = new EngineCluster(
                 simulation,
@@ -54,7 +59,8 @@ final class ScriptedEngine implements AutoCloseable {
                         1,
                         shape.gatewayCount(),
                         64 << 20,
-                        shape.resizing()));
+                        shape.resizing(),
+                        storage));
         waitForGateway();
         for (String pool : pools) {
             engine.getCluster().addNode(NodeRole.WORKER, pool);
@@ -101,7 +107,7 @@ final class ScriptedEngine implements AutoCloseable {
         runSeconds(1);
     }
 
-    private Catalog bindStatement(String sql) {
+    Catalog bindStatement(String sql) {
         Statement statement = Binder.bind(
                         gateway.getCachedCatalog(), SqlParser.parse(sql).getFirst(), List.of())
                 .statement();
