@@ -436,6 +436,11 @@ public final class Shard implements AutoCloseable {
         return store.getLeasedTimestamp();
     }
 
+    /** See {@link StateStore#getPinnedTimestamp}. */
+    public long getPinnedTimestamp() {
+        return store.getPinnedTimestamp();
+    }
+
     /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */
     public void enableProfiling() {
         timer.setClock(System::nanoTime);

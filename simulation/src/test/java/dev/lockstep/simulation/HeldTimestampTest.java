@@ -7,7 +7,12 @@ import dev.lockstep.core.Pools;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.testing.KnownBug;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -21,10 +26,17 @@ class HeldTimestampTest {
     private static final Map<List<Long>, Long> FIRST_TOTAL = Map.of(List.of(300L), 1L);
 
     private final ScriptedEngine cluster = new ScriptedEngine(1);
+    private CoordinatorClient coordinator;
     private long timestamp;
 
     @BeforeEach
     void createView() {
+        cluster.simulation.addNode(new Address("operator", 1), environment -> {
+            Messenger messenger = new Messenger(environment);
+            coordinator = new CoordinatorClient(
+                    messenger,
+                    new SequencerClient(messenger, cluster.engine.getCluster().getSequencerAddresses()));
+        });
         cluster.runStatement("CREATE TABLE accounts (id bigint PRIMARY KEY, balance numeric(10,0))");
         cluster.writeRow("accounts", 1, 300);
         cluster.runStatement("CREATE MATERIALIZED VIEW total AS SELECT sum(balance) AS amount FROM accounts");
@@ -71,7 +83,6 @@ class HeldTimestampTest {
     }
 
     @Test
-    @KnownBug(id = "R421", failure = "older than the oldest readable timestamp")
     void holdsTimestampWhileWorkersAreAdded() {
         Snapshot snapshot = acquireSnapshot();
         cluster.gateway.holdSnapshot(snapshot);
@@ -80,6 +91,31 @@ class HeldTimestampTest {
         cluster.engine.getCluster().addNode(NodeRole.WORKER, Pools.DEFAULT);
         cluster.runSeconds(60);
         assertThat(cluster.readRows(snapshot, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
+    }
+
+    /** The first block has no lease yet when the new layout has caught up. The second becomes older than the undo logs while that waits. */
+    @Test
+    void addsWorkersOnceTheBlocksBeforeTheirCheckpointHaveEnded() {
+        Runnable firstRelease = cluster.gateway.holdSnapshot(acquireSnapshot());
+        while (getStatus().checkpointTimestamp() <= timestamp) {
+            cluster.runSeconds(1);
+        }
+        cluster.engine.getCluster().addNode(NodeRole.WORKER, Pools.DEFAULT);
+        cluster.runSeconds(10);
+        timestamp = cluster.gateway.getPublishedTimestamp();
+        Snapshot second = acquireSnapshot();
+        cluster.gateway.holdSnapshot(second);
+        cluster.writeRow("accounts", 1, 400);
+        cluster.runSeconds(330);
+        assertThat(getStatus().groupCount()).isEqualTo(1);
+
+        firstRelease.run();
+        cluster.runSeconds(2);
+
+        assertThat(getStatus().groupCount()).isEqualTo(2);
+        cluster.runSeconds(80);
+        assertThat(cluster.readRows(second, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
+        assertThat(cluster.readRows(second, "total")).isEqualTo(FIRST_TOTAL);
     }
 
     @Test
@@ -93,6 +129,10 @@ class HeldTimestampTest {
     private void replaceViewTwice() {
         cluster.replaceView("total", "SELECT sum(balance - 1.00) AS amount FROM accounts");
         cluster.replaceView("total", "SELECT sum(balance - 70) AS amount FROM accounts");
+    }
+
+    private WorkerClusterStatus getStatus() {
+        return cluster.waitFor(coordinator.getClusterStatus());
     }
 
     private Snapshot acquireSnapshot() {

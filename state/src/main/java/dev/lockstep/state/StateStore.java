@@ -184,6 +184,15 @@ public final class StateStore implements AutoCloseable {
         return horizon;
     }
 
+    /** Returns the oldest pinned timestamp, or {@link Long#MAX_VALUE}. */
+    public long getPinnedTimestamp() {
+        long oldestTimestamp = Long.MAX_VALUE;
+        for (Pin pin : pins) {
+            oldestTimestamp = Math.min(oldestTimestamp, pin.pinnedTimestamp);
+        }
+        return oldestTimestamp;
+    }
+
     /** Returns the timestamp before which a dropped table is no longer readable. It is at least the horizon. */
     public long getDropHorizon() {
         return Math.max(horizon, dropHorizon);
@@ -207,10 +216,7 @@ public final class StateStore implements AutoCloseable {
     public void beginStep(long newTimestamp, long catchUpMillis) {
         checkArgument(newTimestamp >= timestamp, "timestamp=%s is below the last one, %s", newTimestamp, timestamp);
         long newHorizon = Math.min(timestamp, clock.advanceTo(newTimestamp, catchUpMillis, HISTORY_MILLIS));
-        for (Pin pin : pins) {
-            newHorizon = Math.min(newHorizon, pin.pinnedTimestamp);
-        }
-        horizon = Math.max(horizon, newHorizon);
+        horizon = Math.max(horizon, Math.min(newHorizon, getPinnedTimestamp()));
         if (timestamp / RECLAIM_INTERVAL_MILLIS != newTimestamp / RECLAIM_INTERVAL_MILLIS) {
             reclaimRemovedRows();
         }

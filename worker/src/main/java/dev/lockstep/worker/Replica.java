@@ -109,6 +109,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private long completedTimestamp;
 
     private long flaggedTimestamp;
+    private long pinnedTimestamp = Long.MAX_VALUE;
     private boolean hasOtherSemantics = true;
     private boolean isYielding;
     private boolean isCheckingLease;
@@ -259,6 +260,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                                 || timestamp == topology.getSeal().timestamp())),
                 votes,
                 heap.getLimitBytes(),
+                pinnedTimestamp,
                 groupIndex);
     }
 
@@ -487,6 +489,8 @@ final class Replica implements ReplicaSupervisor.Listener {
                 .map(FinishedStep::votes)
                 .reduce(VoteChecksum::addShard)
                 .orElseThrow();
+        pinnedTimestamp =
+                steps.stream().mapToLong(FinishedStep::pinnedTimestamp).max().orElseThrow();
         PoolStep poolStep = record.findStep(topology.pool());
         if (poolStep == null) {
             startNextStep();

@@ -1,5 +1,6 @@
 package dev.lockstep.worker;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.Pools;
@@ -14,6 +15,7 @@ import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.StoredTopology;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import dev.lockstep.worker.topology.Layout;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -92,6 +94,33 @@ final class PoolAgreementTest {
                             .topology()
                             .isComparingTables())
                     .isFalse();
+        }
+    }
+
+    /** A standby can import such a layout. Messages name a layout by its generation alone. */
+    @Test
+    void replacesAGenerationThatAnotherPoolHas() {
+        try (TestCluster cluster = startCluster(0)) {
+            List<Long> defaultGenerations =
+                    cluster.getGenerations(cluster.getWorkers().getFirst());
+            StoredTopology stored = readPoolTopology(cluster);
+            long version = stored.topology().version() + 1;
+            Layout serving = requireNonNull(stored.topology().serving());
+            Layout duplicate = new Layout(defaultGenerations.getFirst(), serving.shardsPerGroup(), serving.groups());
+            byte[] value = StoredTopology.encode(
+                    stored.topology().withVersion(version).withLayouts(duplicate, null, null),
+                    stored.replayBases(),
+                    null);
+
+            assertThat(cluster.waitFor(cluster.getSequencer()
+                            .compareAndSetWorkerState(POOL, new WorkerState(version, value, 0), LeaseUpdate.NONE)))
+                    .isTrue();
+
+            cluster.runForSeconds(15);
+            assertThat(readPoolTopology(cluster).topology().checkpoint().timestamp())
+                    .isGreaterThan(stored.topology().checkpoint().timestamp());
+            assertThat(getPoolGenerations(cluster)).isNotEmpty().doesNotContainAnyElementsOf(defaultGenerations);
+            assertThat(cluster.getGenerations(cluster.getWorkers().getFirst())).isEqualTo(defaultGenerations);
         }
     }
 

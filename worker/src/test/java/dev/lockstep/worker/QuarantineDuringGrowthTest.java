@@ -2,7 +2,6 @@ package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import java.time.Duration;
@@ -15,7 +14,6 @@ class QuarantineDuringGrowthTest {
     private final TestCluster cluster = new TestCluster(4, 2);
 
     @Test
-    @KnownBug(id = "H361", failure = "the group count a minute after the worker has recovered.*STRAGGLING")
     void growsOntoAWorkerThatHasRecovered() {
         SimulatedNode straggler = cluster.getWorkers().getFirst();
         straggler.setComputeDelay(Duration.ofMillis(100));

@@ -28,7 +28,8 @@ public final class TimestampHolds {
     private final AtomicLong lastId = new AtomicLong();
     private final Set<Hold> holds = ConcurrentHashMap.newKeySet();
 
-    private record Hold(long id, long timestamp, long startMillis) {}
+    /** @param isInUndoLogs false if the timestamp was already too old for them, so that its reads use the views' history */
+    private record Hold(long id, long timestamp, long startMillis, boolean isInUndoLogs) {}
 
     public TimestampHolds(Environment environment, PoolReaders pools, CatalogCache catalogs) {
         this.clock = environment.getClock();
@@ -36,17 +37,29 @@ public final class TimestampHolds {
         this.pools = pools;
         this.catalogs = catalogs;
         environment.getScheduler().scheduleRepeating(RENEWAL_INTERVAL, this::renewLeases);
+        pools.getDefaultReader().workers().setHeldTimestamp(this::getOldestTimestamp);
     }
 
     /** Returns the action that ends the hold. Thread-safe. */
     public Runnable holdTimestamp(long timestamp) {
-        Hold hold = new Hold(lastId.incrementAndGet(), timestamp, clock.getMonotonicMillis());
+        long horizon = getPublishedTimestamp() - StateStore.HISTORY_MILLIS;
+        Hold hold = new Hold(lastId.incrementAndGet(), timestamp, clock.getMonotonicMillis(), timestamp >= horizon);
         holds.add(hold);
         // It may leave the undo logs before the next renewal.
-        if (timestamp < getPublishedTimestamp() - StateStore.HISTORY_MILLIS + 2 * RENEWAL_INTERVAL.toMillis()) {
+        if (timestamp < horizon + 2 * RENEWAL_INTERVAL.toMillis()) {
             scheduler.execute(() -> renewLease(timestamp));
         }
         return () -> holds.remove(hold);
+    }
+
+    /** Returns the oldest timestamp that the leases keep in the undo logs, or 0. */
+    private long getOldestTimestamp() {
+        long minTimestamp = getPublishedTimestamp() - MAX_DURATION.toMillis();
+        return holds.stream()
+                .filter(hold -> hold.isInUndoLogs && hold.timestamp > minTimestamp)
+                .mapToLong(Hold::timestamp)
+                .min()
+                .orElse(0);
     }
 
     /** A lease also covers all later timestamps, so one for each interval suffices, however many holds there are. */

@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,7 @@ public final class WorkerClient {
     private final int treeRotation;
     private Topology topology = Topology.INITIAL;
     private LongConsumer discardListener = _ -> {};
+    private LongSupplier heldTimestamp = () -> 0;
     private CompletableFuture<Boolean> stepCheck = CompletableFuture.completedFuture(false);
 
     /** Creates the client of the default pool. */
@@ -109,7 +111,14 @@ public final class WorkerClient {
 
     /** Starts a client of another pool on the same node. */
     public WorkerClient connectToPool(String pool) {
-        return new WorkerClient(messenger, coordinator.selectPool(pool), nodeOutputs);
+        WorkerClient client = new WorkerClient(messenger, coordinator.selectPool(pool), nodeOutputs);
+        client.setHeldTimestamp(() -> heldTimestamp.getAsLong());
+        return client;
+    }
+
+    /** Sets the source of the oldest timestamp, or 0, that rescalings must keep readable, also in the pools that this client connects to. */
+    public void setHeldTimestamp(LongSupplier source) {
+        heldTimestamp = source;
     }
 
     /** Has the replicas scan for a write, and completes {@code result}. The caller may do that first, which stops the scan. */
@@ -282,11 +291,19 @@ public final class WorkerClient {
                 position.layout().generation())));
     }
 
-    /** Renews the lease on a timestamp on all shards, as each page of a scan of {@code relationId} does on its own shard. */
+    /** Renews the lease on a timestamp on all shards, also of a pending layout, as each page of a scan of {@code relationId} does on its own shard. */
     public CompletableFuture<?> renewLease(int relationId, long timestamp) {
         byte[] request =
                 new ReadRequest(relationId, timestamp, Expressions.TRUE, List.of(), ReadRequest.RENEWAL).encode();
-        return callWithRetries(layout -> Futures.collectAll(IntStream.range(0, layout.getShardCount())
+        Layout pending = topology.pending();
+        if (pending != null) {
+            var _ = sendRenewals(pending, timestamp, request);
+        }
+        return callWithRetries(layout -> sendRenewals(layout, timestamp, request));
+    }
+
+    private CompletableFuture<?> sendRenewals(Layout layout, long timestamp, byte[] request) {
+        return Futures.collectAll(IntStream.range(0, layout.getShardCount())
                 .mapToObj(shard -> Futures.collectAll(layout.getReplicas(layout.getGroupOfShard(shard)).stream()
                         .map(replica -> caller.call(
                                         List.of(replica),
@@ -295,7 +312,7 @@ public final class WorkerClient {
                                         SCAN_HEDGE_DELAY)
                                 .handle((_, failure) -> failure == null))
                         .toList()))
-                .toList()));
+                .toList());
     }
 
     /** Returns the distribution of a timestamp column on every shard. */
@@ -435,7 +452,7 @@ public final class WorkerClient {
 
     private void pollTopology() {
         environment.whenComplete(
-                coordinator.getTopology(topology.version(), liveOutput.getPublishedSeal()),
+                coordinator.getTopology(topology.version(), liveOutput.getPublishedSeal(), heldTimestamp.getAsLong()),
                 update -> {
                     adoptTopology(update.topology());
                     environment.getScheduler().schedule(TOPOLOGY_POLL_INTERVAL, this::pollTopology);

@@ -36,7 +36,7 @@ public final class CoordinatorClient {
 
     record DrainChange(Address worker, boolean isDraining) {}
 
-    record TopologyRequest(String pool, long knownVersion, OutputSeal published) {}
+    record TopologyRequest(String pool, long knownVersion, OutputSeal published, long heldTimestamp) {}
 
     record PoolTimestamp(String pool, long timestamp) {}
 
@@ -119,7 +119,12 @@ public final class CoordinatorClient {
 
     /** Returns the topology if it is newer than {@code knownVersion}, and offers {@code published} as the next seal. */
     public CompletableFuture<TopologyUpdate> getTopology(long knownVersion, OutputSeal published) {
-        return callLeader(GET_TOPOLOGY, new TopologyRequest(pool, knownVersion, published));
+        return getTopology(knownVersion, published, 0);
+    }
+
+    /** Also asks that a rescaling keeps {@code heldTimestamp} readable, unless that is 0. The request expires within seconds. */
+    public CompletableFuture<TopologyUpdate> getTopology(long knownVersion, OutputSeal published, long heldTimestamp) {
+        return callLeader(GET_TOPOLOGY, new TopologyRequest(pool, knownVersion, published, heldTimestamp));
     }
 
     /**

@@ -62,6 +62,7 @@ final class PoolCoordinator {
     private final LogSpaceCheck logSpace;
     private final ExpiryPoll expiryPoll;
     private final LeaseCleaner leaseCleaner;
+    private final HeldTimestamps heldTimestamps;
     private final Rescaler rescaler;
     private final FailureArbiter arbiter;
     private final OutputSealer sealer;
@@ -96,7 +97,8 @@ final class PoolCoordinator {
         this.configuration = configuration;
         this.health = new WorkerHealth(environment.getClock(), configuration);
         this.logSpace = new LogSpaceCheck(environment, sequencer);
-        this.rescaler = new Rescaler(environment.getClock(), health, logSpace, configuration);
+        this.heldTimestamps = new HeldTimestamps(environment.getClock());
+        this.rescaler = new Rescaler(environment.getClock(), health, logSpace, heldTimestamps, configuration);
         this.expiryPoll = new ExpiryPoll(messenger, health);
         this.leaseCleaner = new LeaseCleaner(environment, sequencer, pool);
         this.checkpoints = new CheckpointScheduler(
@@ -121,7 +123,8 @@ final class PoolCoordinator {
         return health.findWorker(worker) != null;
     }
 
-    TopologyUpdate getTopologyUpdate(CoordinatorClient.TopologyRequest request) {
+    TopologyUpdate getTopologyUpdate(Address source, CoordinatorClient.TopologyRequest request) {
+        heldTimestamps.addReport(source, request.heldTimestamp());
         if (request.published().timestamp() > reportedSeal.timestamp()) {
             reportedSeal = request.published();
         }
@@ -452,6 +455,10 @@ final class PoolCoordinator {
             if (worker.wasDraining() && !topology.drainingWorkers().contains(worker.address())) {
                 return topology.withDraining(worker.address(), true);
             }
+        }
+        // A standby imports the generations of its primary's failures, without the check of commitState.
+        if (!equals(cluster.findPool(serving.generation()))) {
+            return rollBack(topology, "another pool has generation=" + serving.generation());
         }
         if (GroupRepair.hasLostGroup(serving, health, topology)) {
             return rollBack(topology, "a replica group has stopped");

@@ -11,6 +11,7 @@ import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Changes the number of groups under load.
  *
  * <p>A pending layout restores the last checkpoint by hash range and replays the log beside the serving layout. Once it
- * has caught up, the two are swapped. The serving layout
+ * has caught up and can read the {@link HeldTimestamps}, the two are swapped. The serving layout
  * takes checkpoints meanwhile, but every replica of the new layout starts from the same one. Both layouts obey the same
  * control records, and the pending one must reproduce the sealed output checksum.
  */
@@ -27,14 +28,19 @@ final class Rescaler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Rescaler.class);
 
     private static final long RETIRING_MILLIS = 5_000;
+    /** A timestamp is held for no longer than this. */
+    private static final long MAX_HOLD_WAIT_MILLIS = 600_000;
 
     private final Clock clock;
     private final WorkerHealth health;
     private final int replicaCount;
     private final RescalingProgress progress;
     private final LogSpaceCheck logSpace;
+    private final HeldTimestamps heldTimestamps;
 
     private long verifiedGeneration;
+    private long heldGeneration;
+    private long heldSinceMillis;
     private long observedGeneration;
     private long observedSinceMillis;
     private long abortedCheckpointTimestamp = -1;
@@ -44,10 +50,16 @@ final class Rescaler {
 
     private long missingLogBytes;
 
-    Rescaler(Clock clock, WorkerHealth health, LogSpaceCheck logSpace, CoordinatorConfiguration configuration) {
+    Rescaler(
+            Clock clock,
+            WorkerHealth health,
+            LogSpaceCheck logSpace,
+            HeldTimestamps heldTimestamps,
+            CoordinatorConfiguration configuration) {
         this.clock = clock;
         this.health = health;
         this.logSpace = logSpace;
+        this.heldTimestamps = heldTimestamps;
         this.replicaCount = configuration.replicaCount();
         this.progress = new RescalingProgress(clock, health, configuration.getRescalingTimeout());
     }
@@ -60,6 +72,7 @@ final class Rescaler {
             return getObservedMillis(retiring) < RETIRING_MILLIS ? topology : topology.withLayouts(serving, null, null);
         }
         if (pending == null) {
+            retryStragglers(topology, serving);
             return topology.withLayouts(serving, planLayout(topology, serving), null);
         }
         Layout remaining = removeFailedReplicas(topology, pending);
@@ -73,6 +86,10 @@ final class Rescaler {
         }
         if (!checkLogSpace(topology.checkpoint(), serving, pending.getGroupCount())) {
             return logSpace.isMeasuring() ? topology : abandonAttempt(topology, serving, pending);
+        }
+        if (awaitsHeldTimestamp(pending)) {
+            progress.restartPeriod(pending);
+            return topology;
         }
         hasLackedSuccessor = false;
         return topology.withLayouts(pending, null, serving);
@@ -112,6 +129,18 @@ final class Rescaler {
     /** Returns whether a rescaling is due, and only a newer checkpoint can let it start. */
     boolean isWaitingForCheckpoint(Topology topology, Layout serving) {
         return topology.retiring() == null && chooseGroupCount(topology, serving) > 0 && !canStart(topology);
+    }
+
+    /** Ends the quarantine of idle stragglers if only that prevents growth. The new layout takes over only if they catch up. */
+    private void retryStragglers(Topology topology, Layout serving) {
+        List<WorkerStatus> stragglers = health.listRetriableStragglers(topology);
+        List<WorkerStatus> candidates = listCandidates(topology, serving);
+        if (countFullGroups(candidates) <= serving.getGroupCount()
+                && countFullGroups(Stream.concat(candidates.stream(), stragglers.stream())
+                                .toList())
+                        > serving.getGroupCount()) {
+            stragglers.forEach(worker -> health.endQuarantine(worker.address()));
+        }
     }
 
     private @Nullable Layout planLayout(Topology topology, Layout serving) {
@@ -226,6 +255,20 @@ final class Rescaler {
         return (verifiedGeneration == pending.generation()
                         || sealedTimestamp <= topology.getCheckpoint(pending).timestamp())
                 && pending.getWorkers().stream().allMatch(worker -> health.isCaughtUp(pending, worker));
+    }
+
+    /** The undo logs of {@code pending} begin at its checkpoint, so only the serving layout can read an earlier timestamp. */
+    private boolean awaitsHeldTimestamp(Layout pending) {
+        if (health.getReplicas(pending).allMatch(heldTimestamps::areRetainedBy)) {
+            return false;
+        }
+        if (heldGeneration != pending.generation()) {
+            LOGGER.info(
+                    "The change to groupCount={} waits for a read-only block or an export", pending.getGroupCount());
+            heldGeneration = pending.generation();
+            heldSinceMillis = clock.getMonotonicMillis();
+        }
+        return clock.getMonotonicMillis() - heldSinceMillis < MAX_HOLD_WAIT_MILLIS;
     }
 
     private long getObservedMillis(Layout layout) {

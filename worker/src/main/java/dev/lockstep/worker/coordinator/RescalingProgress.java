@@ -38,20 +38,29 @@ final class RescalingProgress {
         if (elapsedMillis <= timeoutMillis) {
             return false;
         }
+        Sample previous = periodStart;
+        periodStart = takeSample(pending, checkpointTimestamp);
+        long gainMillis = periodStart.completedTimestamp - previous.completedTimestamp - elapsedMillis;
+        return periodStart.loadedPartCount <= previous.loadedPartCount && gainMillis < elapsedMillis / MIN_GAIN_DIVISOR;
+    }
+
+    /** Starts a new period, because {@code pending} has caught up and so cannot gain. */
+    void restartPeriod(Layout pending) {
+        periodStart = takeSample(pending, 0);
+    }
+
+    private Sample takeSample(Layout pending, long checkpointTimestamp) {
         List<ReplicaStatus> replicas = pending.getWorkers().stream()
                 .map(worker -> health.findRecentReplica(pending, worker))
                 .filter(Objects::nonNull)
                 .toList();
-        Sample previous = periodStart;
-        periodStart = new Sample(
+        return new Sample(
                 pending.generation(),
-                nowMillis,
+                clock.getMonotonicMillis(),
                 replicas.stream().mapToLong(ReplicaStatus::loadedPartCount).sum(),
                 replicas.stream()
                         .mapToLong(ReplicaStatus::completedTimestamp)
                         .min()
                         .orElse(checkpointTimestamp));
-        long gainMillis = periodStart.completedTimestamp - previous.completedTimestamp - elapsedMillis;
-        return periodStart.loadedPartCount <= previous.loadedPartCount && gainMillis < elapsedMillis / MIN_GAIN_DIVISOR;
     }
 }

@@ -145,9 +145,10 @@ public final class WorkerCoordinator {
                 seal -> getPool(seal.generation()).getSealer().handleSeal(seal));
         registerCall(
                 CoordinatorClient.GET_SEAL, name -> openPool(name).getSealer().readSeal());
-        registerQuery(
+        messenger.register(
                 CoordinatorClient.GET_TOPOLOGY,
-                request -> openPool(request.pool()).getTopologyUpdate(request));
+                (source, request) -> callIfLeader(() -> CompletableFuture.completedFuture(
+                        openPool(request.pool()).getTopologyUpdate(source, request))));
         registerQuery(
                 CoordinatorClient.GET_WRITE_CAPACITY,
                 admittedBytes -> getDefaultPool()

@@ -46,6 +46,8 @@ final class WorkerHealth {
     private final Map<Address, LagEpisode> lagEpisodes = new HashMap<>();
     private final Map<Address, Long> quarantineExpiryMillis = new HashMap<>();
 
+    /** Until when each worker whose quarantine has ended early gets no other retry. */
+    private final Map<Address, Long> retryExpiryMillis = new HashMap<>();
     /** When each worker last lost its state at a limit that its peer did not meet. */
     private final Map<Address, Long> limitFailureMillis = new HashMap<>();
 
@@ -92,6 +94,7 @@ final class WorkerHealth {
             lastArrivalMillis = nowMillis;
         }
         quarantineExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
+        retryExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
         undersizedExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
         limitFailureMillis
                 .values()
@@ -156,6 +159,31 @@ final class WorkerHealth {
 
     boolean isStraggler(Address worker) {
         return quarantineExpiryMillis.containsKey(worker);
+    }
+
+    /**
+     * Returns the idle stragglers whose quarantine may end early. An idle worker cannot show that it has recovered, so each gets one
+     * such retry, a straggler timeout after it was last found behind.
+     */
+    List<WorkerStatus> listRetriableStragglers(Topology topology) {
+        long maxExpiryMillis = lastRefreshMillis
+                + configuration
+                        .getQuarantineTime()
+                        .minus(configuration.stragglerTimeout())
+                        .toMillis();
+        return responsiveWorkers.values().stream()
+                .filter(worker -> quarantineExpiryMillis.getOrDefault(worker.address(), Long.MAX_VALUE)
+                                <= maxExpiryMillis
+                        && !retryExpiryMillis.containsKey(worker.address())
+                        && !topology.drainingWorkers().contains(worker.address())
+                        && topology.getLayouts().stream().allMatch(layout -> layout.findGroup(worker.address()) < 0))
+                .toList();
+    }
+
+    void endQuarantine(Address worker) {
+        quarantineExpiryMillis.remove(worker);
+        retryExpiryMillis.put(
+                worker, lastRefreshMillis + configuration.getQuarantineTime().toMillis());
     }
 
     /**

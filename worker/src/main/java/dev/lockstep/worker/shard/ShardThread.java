@@ -86,6 +86,7 @@ public final class ShardThread {
             SemanticsVersion semantics,
             long loggedFailureId,
             VoteChecksum votes,
+            long pinnedTimestamp,
             ControlRecord proposal) {}
 
     public ShardThread(
@@ -272,6 +273,7 @@ public final class ShardThread {
                 control.getSemantics(),
                 control.getLoggedFailureId(),
                 control.getVoteChecksum(),
+                getShard().getPinnedTimestamp(),
                 control.proposeControl());
     }
 

@@ -19,6 +19,7 @@ import java.util.Map;
  * @param views the suspended views, and those that have recently taken the most time
  * @param checksums by timestamp: at the last checkpoint, and in a pending layout also at the seal
  * @param heapLimitBytes its {@code max_operator_heap}
+ * @param pinnedTimestamp the oldest timestamp that leases keep readable on all its shards, or {@link Long#MAX_VALUE}
  */
 public record ReplicaStatus(
         long generation,
@@ -37,6 +38,7 @@ public record ReplicaStatus(
         Map<Long, OutputChecksum> checksums,
         VoteChecksum votes,
         long heapLimitBytes,
+        long pinnedTimestamp,
         int groupIndex) {
 
     public OutputChecksum getChecksum(long timestamp) {

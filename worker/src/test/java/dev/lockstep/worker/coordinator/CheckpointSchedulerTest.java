@@ -101,6 +101,7 @@ class CheckpointSchedulerTest {
                 Map.of(),
                 VoteChecksum.NONE,
                 Long.MAX_VALUE,
+                Long.MAX_VALUE,
                 0);
         return new Heartbeats.Entry(
                 new WorkerStatus(
