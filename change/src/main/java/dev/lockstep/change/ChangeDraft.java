@@ -157,7 +157,9 @@ public final class ChangeDraft {
                 givenColumnListener.accept(column);
             }
         }
-        if (insert == null || insert.wordColumns().length != width || !deferredColumns.equals(insertDeferredColumns)) {
+        if (insert == null
+                || insert.shape().getWordCount() != width
+                || !deferredColumns.equals(insertDeferredColumns)) {
             insert = createTemplate(ChangeShape.forInsertWithDefaults(
                     table.withLeadingColumns(width),
                     deferredColumns.stream().boxed().toList()));

@@ -10,6 +10,7 @@ import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Producer;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.client.Transaction;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Pools;
 import dev.lockstep.core.TableDefinition;
@@ -90,6 +91,20 @@ class SchemaChangeTest {
         assertThat(query("SELECT id, tier::bigint FROM @ WHERE id > 2 AND seen IS NOT NULL ORDER BY id"))
                 .containsExactly(List.of(3L, 1L), List.of(4L, 1L), List.of(5L, 2L));
         assertThatThrownBy(() -> replayInsert(3, 6)).hasMessageContaining("different content");
+    }
+
+    @Test
+    void storesAnAddedColumnAfterAnInsertThatOmitsIt() {
+        execute("ALTER TABLE @ ADD fee bigint");
+        TableDefinition table = client.getTable(name);
+        try (Producer producer = client.createProducer(name, 1)) {
+            Transaction transaction = producer.beginTransaction();
+            transaction.insert(table).set("id", 3L).set("balance", 0);
+            transaction.insert(table).set("id", 4L).set("balance", 0).set("fee", 25L);
+            transaction.insert(table).set("id", 5L).set("balance", 0);
+            transaction.commit().join();
+        }
+        assertThat(query("SELECT id, fee FROM @ WHERE fee IS NOT NULL")).containsExactly(List.of(4L, 25L));
     }
 
     /** Writes as a restarted process would, with the table's current definition. */
