@@ -16,8 +16,11 @@ A snapshot without a previous commit begins a new stream, so accepting it clears
 - Comparing with the first *applied* commit. The second snapshot's rows can be read before it, so rows wait for the head of the transaction topic.
 - Looking only at the heads of the queues. Changes whose END record was lost hid the snapshot in every partition.
 
-**What remains.** A record that Kafka has not yet delivered cannot be seen. If Debezium loses its offsets, and a following transaction arrives before any row of its snapshot, that transaction is visible until the gap is found.
-A check of `source.sequence` would miss a first transaction on other tables, so it was left out.
+**A lost position without a row.** Debezium's new snapshot may be delayed, empty or turned off. Its first transaction then has no previous commit in `source.sequence`, which is a gap too. Such a change used to count
+as the start of a replay, and discarded the queued ones; its commit time now tells them apart.
+
+**What remains (L929).** If that first transaction changes only other tables, no record of the source's topics shows the loss until a snapshot's row arrives. BEGIN and END records do not name the previous commit.
+`DebeziumReplayTest.reportsALostPositionBeforeATransactionOnOtherTables` is the expected failure.
 
 **Cost.** A snapshot that had ended and is repeated, as after a crash of Connect within its first minute, is now a gap even if nothing was deleted.
 

@@ -8,4 +8,7 @@
 
 **Fix.** The earlier forms are back. That with `FOR ALL TABLES` passes for a table with a TOAST table. The others are expected failures: R37, R74, and the new R680 for partition maintenance. Each still compares the rows first. The regressions stay open, since the proofs that avoided them gave wrong answers.
 
+An independent check found cases missing: reloads of 30,000 rows, a connected `VACUUM FULL`, `ATTACH` with `INSERT` in one transaction, and a new partition that is written while the source is disconnected.
+They are back, and each case of R37 now has to fail by itself.
+
 **Test.** `NeedlessSnapshotTest`, `TransientHierarchyTest.appliesABacklogSinglyIfTheTableHasHadNoChild`.

@@ -8,6 +8,7 @@
 
 **Fix.** The proof needs `xmax = 0` in both rows. Otherwise a partition with rows causes a snapshot.
 
-**What remains.** Freezing clears an aborted `xmax`. The attachment, the failed `ALTER` and a freeze of `pg_attribute` would all have to fall between two reads of the catalog.
+**A wrong guess.** A freeze seemed to defeat the fix. Without a slot, `VACUUM FREEZE` does clear the aborted `xmax` and keep the overwritten `cmin`, on PostgreSQL 15 and 18. But the source's slot holds `catalog_xmin`
+before the attachment until the source confirms a later position, and no younger `xmax` is frozen. A source that confirms positions reads the catalog every 100 ms. A further check against the command of the `pg_inherits` row was therefore dropped.
 
-**Test.** `NewPartitionTest`.
+**Test.** `NewPartitionTest`, with and without the freeze.

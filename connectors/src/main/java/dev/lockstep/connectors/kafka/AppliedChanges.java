@@ -32,6 +32,9 @@ final class AppliedChanges {
     /** The record timestamp of the last END record if that was repeated without its changes, or else 0. */
     private static final String RESTART_TIME_NAME = "restart time";
 
+    /** The commit LSN of the first transaction after Debezium has last lost its position. */
+    private static final String LOST_POSITION_NAME = "commit lsn after lost position";
+
     private final OpenPositions positions;
 
     AppliedChanges(OpenPositions positions) {
@@ -88,16 +91,36 @@ final class AppliedChanges {
      * that exists after a truncation has a change of its own. A row that follows a later change in its partition is a repetition.
      */
     boolean isOutdated(PartitionQueue queue, SnapshotRow row) {
+        return hasChangeAfter(queue, row)
+                || row.getStreamLsn() < positions.getPosition(TRUNCATION_PREFIX + queue.getTopic());
+    }
+
+    /** Returns whether the last applied change of queue follows row in the stream. */
+    boolean hasChangeAfter(PartitionQueue queue, SnapshotRow row) {
         String scope = formatPartition(queue);
         long previousCommitLsn = positions.getPosition(COMMIT_PREFIX + scope);
         long changeLsn = positions.getPosition(LSN_PREFIX + scope);
         // LSNs alone give no order within a transaction, and a repetition has its original's time.
-        long delayMicros = positions.getPosition(TIME_PREFIX + scope) - getTimeMicros(row.change(), row.recordMillis());
+        long delayMicros = getLastChangeMicros(queue) - getTimeMicros(row.change(), row.recordMillis());
         boolean precedesChange = previousCommitLsn == row.previousCommitLsn()
                 ? delayMicros > 0 || changeLsn > row.lsn()
                 : previousCommitLsn > row.previousCommitLsn();
-        return (changeLsn > 0 && delayMicros >= 0 && precedesChange)
-                || row.getStreamLsn() < positions.getPosition(TRUNCATION_PREFIX + queue.getTopic());
+        return changeLsn > 0 && delayMicros >= 0 && precedesChange;
+    }
+
+    long getLastChangeMicros(PartitionQueue queue) {
+        return positions.getPosition(TIME_PREFIX + formatPartition(queue));
+    }
+
+    /** Returns whether change, which is of commit, follows applied commits of which Debezium no longer knows, and that gap is not saved yet. */
+    boolean followsLostPosition(Change change, Commit commit) {
+        return change.previousCommitLsn() == 0
+                && getCommitLsn() != 0
+                && positions.getPosition(LOST_POSITION_NAME) != commit.lsn();
+    }
+
+    void markLostPosition(Commit commit) {
+        positions.putPosition(LOST_POSITION_NAME, commit.lsn());
     }
 
     /** Returns whether a change or commit belongs to a stream that a later snapshot has ended. No replay completes its transaction. */
@@ -147,7 +170,7 @@ final class AppliedChanges {
         }
     }
 
-    private static long getTimeMicros(DebeziumChange change, long recordMillis) {
+    static long getTimeMicros(DebeziumChange change, long recordMillis) {
         return change.createdMicros() == 0 ? recordMillis * 1000 : change.createdMicros();
     }
 

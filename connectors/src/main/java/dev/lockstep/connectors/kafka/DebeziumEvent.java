@@ -71,7 +71,9 @@ sealed interface DebeziumEvent {
     /** Returns whether a replay that includes earlier also repeats later, which is of another transaction. The END records after an empty one may be empty too. */
     static boolean isReplayedBefore(DebeziumEvent earlier, DebeziumEvent later) {
         if (earlier instanceof Change first && later instanceof Change second) {
-            return first.previousCommitLsn < second.previousCommitLsn;
+            // The first transaction after a lost position has no previous commit either, but is a new one.
+            return first.previousCommitLsn < second.previousCommitLsn
+                    && (first.previousCommitLsn != 0 || first.commitMillis <= second.commitMillis);
         }
         return earlier instanceof Commit first
                 && later instanceof Commit second

@@ -22,7 +22,9 @@ final class GapException extends RuntimeException {
                 + COMPACTION_ADVICE),
         UNREAD_COMPACTED("compaction may have deleted unread records" + COMPACTION_ADVICE),
         LAST_AND_UNREAD_COMPACTED("compaction may have deleted unread records, and the last applied one, which would"
-                + " show a refilled log" + COMPACTION_ADVICE);
+                + " show a refilled log" + COMPACTION_ADVICE),
+        TOMBSTONES_COMPACTED("the source was behind for longer than the topic's delete.retention.ms, so compaction may have"
+                + " deleted unread tombstones, whose rows would stay");
 
         private final String description;
 
@@ -36,11 +38,11 @@ final class GapException extends RuntimeException {
 
         /** Returns whether the partition's position does not exist or cannot be verified. */
         boolean affectsPosition() {
-            return this != UNREAD_COMPACTED;
+            return this != UNREAD_COMPACTED && this != TOMBSTONES_COMPACTED;
         }
 
         boolean isUnreadCompacted() {
-            return this == UNREAD_COMPACTED || this == LAST_AND_UNREAD_COMPACTED;
+            return this == UNREAD_COMPACTED || this == LAST_AND_UNREAD_COMPACTED || this == TOMBSTONES_COMPACTED;
         }
     }
 

@@ -19,7 +19,7 @@ final class PartitionCursor {
     private final TopicPartition partition;
     private final PositionStore writer;
     private final GroupOffsets groupOffsets;
-    private final boolean allowsCompaction;
+    private final CompactionCheck compaction;
 
     /** Whether the cursor only verifies records, and leaves the position where it is. */
     private final boolean isDryRun;
@@ -69,13 +69,13 @@ final class PartitionCursor {
             String offsetName,
             PositionStore writer,
             GroupOffsets groupOffsets,
-            boolean allowsCompaction,
+            CompactionCheck compaction,
             boolean isDryRun) {
         this.partition = partition;
         this.writer = writer;
         this.positions = writer;
         this.groupOffsets = groupOffsets;
-        this.allowsCompaction = allowsCompaction;
+        this.compaction = compaction;
         this.isDryRun = isDryRun;
         this.offsetName = offsetName;
         fingerprintName = "fingerprint of " + offsetName;
@@ -88,7 +88,7 @@ final class PartitionCursor {
     }
 
     PartitionCursor createDryRun() {
-        return new PartitionCursor(partition, offsetName, writer, groupOffsets, allowsCompaction, true);
+        return new PartitionCursor(partition, offsetName, writer, groupOffsets, compaction, true);
     }
 
     /** Makes the cursor read ahead of the writer: it commits to queue, whose owner passes the positions on. */
@@ -197,11 +197,14 @@ final class PartitionCursor {
         }
         long requiredOffset =
                 Math.max(getNextOffset(), requireNonNullElse(positions.getPosition(acceptedOffsetName), 0L));
-        if (!allowsCompaction && endOffset > requiredOffset) {
+        if (!compaction.isAllowed() && endOffset > requiredOffset) {
             throw new GapException(isVerified ? Reason.UNREAD_COMPACTED : Reason.LAST_AND_UNREAD_COMPACTED, partition);
         }
-        if (!allowsCompaction && !isVerified) {
+        if (!compaction.isAllowed() && !isVerified) {
             throw new GapException(Reason.LAST_COMPACTED, partition);
+        }
+        if (endOffset > requiredOffset && compaction.mayHaveRemovedTombstones()) {
+            throw new GapException(Reason.TOMBSTONES_COMPACTED, partition);
         }
         isVerified = true;
         readOffset = endOffset;

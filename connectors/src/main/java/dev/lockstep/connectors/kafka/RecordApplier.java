@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordApplier implements RecordHandler {
     /** Adds a record's changes to the open transaction, or throws a LockstepException. */
     private interface ChangeReader {
-        void addChanges(byte @Nullable [] key, byte @Nullable [] value) throws IOException;
+        void addChanges(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value) throws IOException;
     }
 
     private final SourceState state;
@@ -61,7 +61,7 @@ final class RecordApplier implements RecordHandler {
     @Override
     public void addRecord(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value) {
         try {
-            reader.addChanges(key, value);
+            reader.addChanges(cursor, recordMillis, key, value);
         } catch (LockstepException | IOException failure) {
             rejectRecord(cursor, String.valueOf(failure.getMessage()));
         } catch (MissingConfirmationException failure) {
@@ -103,7 +103,7 @@ final class RecordApplier implements RecordHandler {
     private ChangeReader createTransactionReader() {
         JsonTransactionReader transactions =
                 new JsonTransactionReader(writer.getBuilder(), this::resolveTable, writer::sendIfFull);
-        return (_, value) -> {
+        return (_, _, _, value) -> {
             if (value == null || !transactions.readTransaction(new ByteArrayInputStream(value))) {
                 throw RecordDecoder.createError("the record has no value");
             }
@@ -113,13 +113,11 @@ final class RecordApplier implements RecordHandler {
     private ChangeReader createRowReader(RecordFormat format) {
         RecordDecoder decoder = format.createDecoder();
         CatalogTable table = context.getRelations(CatalogTable.class).getFirst();
-        if (context.getOption("envelope").equals("debezium")) {
-            DebeziumWriter changes = format.createDebeziumWriter(table, context.getOption("topic"), writer);
-            return (key, value) ->
-                    addEvent(value == null ? NullNode.getInstance() : decoder.decodeBytes(value), key, changes);
-        }
         RowWriter rows = format.createRowWriter(table, writer);
-        return (key, value) -> {
+        if (context.getOption("envelope").equals("debezium")) {
+            return createEventReader(format, table, decoder, rows);
+        }
+        return (_, _, key, value) -> {
             if (value == null) {
                 rows.deleteKey(key);
             } else {
@@ -128,16 +126,27 @@ final class RecordApplier implements RecordHandler {
         };
     }
 
-    /** A null event is the tombstone that follows a delete. */
-    private static void addEvent(JsonNode event, byte @Nullable [] key, DebeziumWriter table) {
-        if (!event.isNull()) {
+    /** A null event is the tombstone that follows a delete. Compaction removes the delete in its favor. */
+    private ChangeReader createEventReader(RecordFormat format, CatalogTable table, RecordDecoder decoder, RowWriter rows) {
+        DebeziumWriter changes = format.createDebeziumWriter(table, context.getOption("topic"), writer);
+        RecordSnapshotCheck snapshotCheck = new RecordSnapshotCheck(context.getCluster(), table.definition(), writer, state);
+        boolean allowsCompaction = Boolean.parseBoolean(context.getOption("allow_compaction", "false"));
+        return (cursor, recordMillis, key, value) -> {
+            JsonNode event = value == null ? NullNode.getInstance() : decoder.decodeBytes(value);
+            if (event.isNull()) {
+                if (allowsCompaction && key != null) {
+                    rows.deleteKey(key);
+                }
+                return;
+            }
             DebeziumChange change = DebeziumChange.parseEvent(event, key);
             if (change.operation() == DebeziumChange.Operation.TRUNCATE) {
                 throw RecordDecoder.createError(
                         "a truncation needs transaction_topic, which orders it among the records of other partitions");
             }
-            table.writeChange(change);
-        }
+            snapshotCheck.checkEvent(cursor, event, recordMillis);
+            changes.writeChange(change);
+        };
     }
 
     /** Returns what the row of a reused offset must keep, or an empty string. One applier reads each offset only once. */

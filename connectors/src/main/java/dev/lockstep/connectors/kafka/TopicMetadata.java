@@ -1,5 +1,10 @@
 package dev.lockstep.connectors.kafka;
 
+import com.google.common.collect.Iterables;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.config.ConfigResource;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -84,6 +89,19 @@ record TopicMetadata(Admin admin, List<String> topics, AdvertisedHosts hosts) {
             }
         });
         return new Description(ImmutableMap.copyOf(ids), leaders, followers);
+    }
+
+    /** Returns {@code delete.retention.ms} of the only topic. */
+    long fetchTombstoneRetentionMillis() {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, Iterables.getOnlyElement(topics));
+        try {
+            Config config = requireNonNull(KafkaFutures.awaitResult(admin.describeConfigs(List.of(topic)).all()).get(topic));
+            return Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
+        } catch (TopicAuthorizationException _) {
+            throw ConnectorException.createPermanent(
+                    "allow_compaction needs the permission DESCRIBE_CONFIGS on topic \"%s\", to read its delete.retention.ms",
+                    topic.name());
+        }
     }
 
     /** The latest offsets come with the epochs of the leaders that have answered. */

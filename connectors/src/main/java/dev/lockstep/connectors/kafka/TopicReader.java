@@ -51,6 +51,7 @@ final class TopicReader {
     private final RecordFetcher fetcher;
     private final Supplier<BrokerClient> clientFactory;
     private final SavedGap savedGap;
+    private final CompactionCheck compaction;
     private final Map<TopicPartition, PartitionCursor> cursors;
 
     TopicReader(
@@ -71,12 +72,11 @@ final class TopicReader {
         topic = metadata.fetchDescription();
         epochs = getEpochs(metadata.fetchOffsets(topic.getPartitions(), OffsetSpec.latest()));
         fetcher = new RecordFetcher(fetchClient, topic, epochs, this::fetchUnchangedTopic);
-        boolean allowsCompaction =
-                Boolean.parseBoolean(context.getDefinition().options().get("allow_compaction"));
+        compaction = new CompactionCheck(context, writer, metadata::fetchTombstoneRetentionMillis);
         cursors = Maps.toMap(
                 topic.getPartitions(),
                 partition -> new PartitionCursor(
-                        partition, metadata.formatPartition(partition), writer, groupOffsets, allowsCompaction, false));
+                        partition, metadata.formatPartition(partition), writer, groupOffsets, compaction, false));
     }
 
     /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
@@ -234,6 +234,7 @@ final class TopicReader {
                 writer.putPosition(name, startOffsets.getOrDefault(partition, 0L));
             }
         }
+        compaction.recordStart();
         writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
         firstOffsets.forEach((partition, firstOffset) -> getCursor(partition).rewindToLastRecord(firstOffset));
         writer.commitTransaction(PartitionCursor.RECORDS_DELETIONS_NAME, 1);
@@ -305,7 +306,8 @@ final class TopicReader {
 
     private Map<TopicPartition, Long> listStartOffsets(Map<TopicPartition, Long> firstOffsets) {
         // Debezium's deleted records may be a part of its snapshot, so they are a gap unless start_offsets omits them.
-        Map<TopicPartition, Long> startOffsets = new HashMap<>(metadata.topics().size() > 1 ? Map.of() : firstOffsets);
+        boolean isDebezium = context.getOption("envelope", "none").equals("debezium");
+        Map<TopicPartition, Long> startOffsets = new HashMap<>(isDebezium ? Map.of() : firstOffsets);
         startOffsets.putAll(parseOffsets("start_offsets", context.getOption("start_offsets")));
         return startOffsets;
     }

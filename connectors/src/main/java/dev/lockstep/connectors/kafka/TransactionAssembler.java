@@ -69,6 +69,7 @@ final class TransactionAssembler implements RecordHandler {
     private final AppliedChanges appliedChanges;
     private final SnapshotTracker snapshot;
     private final SnapshotSuccession succession;
+    private final AddedPartitions addedPartitions;
     private final String transactionTopic;
     private final String topicPrefix;
     private final Map<String, DebeziumWriter> tablesByTopic = new HashMap<>();
@@ -112,6 +113,7 @@ final class TransactionAssembler implements RecordHandler {
                 positions,
                 Boolean.parseBoolean(context.getOption("snapshot_delivered")),
                 limits.quietInterval());
+        addedPartitions = new AddedPartitions(state, positions, appliedChanges, tableQueues);
         succession = new SnapshotSuccession(
                 context.getCluster(),
                 state,
@@ -145,6 +147,7 @@ final class TransactionAssembler implements RecordHandler {
                         transactionTopic);
             }
         }
+        addedPartitions.recordFirstCounts();
     }
 
     @Override
@@ -338,8 +341,7 @@ final class TransactionAssembler implements RecordHandler {
                             "Debezium has restarted in transaction %d, so its truncation has no order among the records of other partitions; take a new snapshot"
                                     .formatted(commit.transactionId()));
                 }
-                applyEvent(queue, next.change());
-                appliedChanges.addChange(queue, next, commit);
+                applyChange(queue, next, commit);
                 resumed.addChange(queue, next);
             }
         }
@@ -354,8 +356,7 @@ final class TransactionAssembler implements RecordHandler {
             if (next != null
                     && next.transactionId() == open.getCommit().transactionId()
                     && next.order() == open.getAppliedCount(topic) + 1) {
-                applyEvent(queue, next.change());
-                appliedChanges.addChange(queue, next, open.getCommit());
+                applyChange(queue, next, open.getCommit());
                 open.countChange(topic);
                 commitPartIfFull();
                 missCount = 0;
@@ -365,6 +366,18 @@ final class TransactionAssembler implements RecordHandler {
             }
         }
         return open.getAppliedCount(topic) == expectedCount;
+    }
+
+    private void applyChange(PartitionQueue queue, Change change, Commit commit) {
+        if (appliedChanges.followsLostPosition(change, commit)) {
+            throw positions.saveGap(
+                    state,
+                    queue.describeFirstRecord()
+                            + " names no previous commit, so Debezium has lost its position, and may have missed changes",
+                    () -> appliedChanges.markLostPosition(commit));
+        }
+        applyEvent(queue, change.change());
+        appliedChanges.addChange(queue, change, commit);
     }
 
     /** The progress of a resumed transaction cannot be saved, so that is never split. */
@@ -440,12 +453,12 @@ final class TransactionAssembler implements RecordHandler {
         return isRepeated;
     }
 
-    /** The changes of the row's key share its partition, so only a truncation or a repeated batch can put it after a later change. */
+    /** The changes of the row's key share its partition, so only a truncation, a repeated batch or an added partition can put it after a later change. */
     private void applySnapshotRow(PartitionQueue queue, SnapshotRow row) {
         if (!row.isIncremental()) {
             snapshot.addRow(queue.getTopic(), row);
         }
-        if (appliedChanges.isOutdated(queue, row)) {
+        if (appliedChanges.isOutdated(queue, row) || addedPartitions.checkLateRow(queue, row)) {
             removeEvent(queue);
         } else {
             applyEvent(queue, row.change());

@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.kafka;
 
+import dev.lockstep.testing.KnownBug;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,25 @@ final class AdvertisedHostsTest extends KafkaFixture {
             waitForRefusal(name + "_sink");
             assertThat(advertised.getConnectionCount()).isZero();
             execute("DROP SINK $t_sink");
+        }
+    }
+
+    /** The broker joins after the first description of the cluster. */
+    @Test
+    @KnownBug(id = "S930", failure = "the connections to the new broker")
+    void connectsToNoOtherHostThatIsAdvertisedLater() throws Exception {
+        try (FakeBroker bootstrap = new FakeBroker();
+                FakeBroker advertised = new FakeBroker()) {
+            advertised.setAdvertisedHost(OTHER_HOST);
+            bootstrap.setMetadataListener(() -> {
+                bootstrap.setAdvertisedHost(OTHER_HOST);
+                bootstrap.setState(new FakeBroker.State(List.of(advertised), 0, List.of()));
+            });
+
+            execute("ALTER SOURCE $t SET (bootstrap_servers = '127.0.0.1:%d')".formatted(bootstrap.getPort()));
+
+            waitForRefusal(name);
+            assertThat(advertised.getConnectionCount()).as("the connections to the new broker").isZero();
         }
     }
 

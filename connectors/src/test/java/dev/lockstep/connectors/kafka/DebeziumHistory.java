@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.apache.kafka.common.utils.Utils;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +20,10 @@ final class DebeziumHistory {
     static final int PARTITION_COUNT = 2;
     static final TopicPartition TRANSACTION_PARTITION = new TopicPartition("p.transaction", 0);
 
+    static final TopicPartition ADDED_PARTITION = new TopicPartition("p.s.a", PARTITION_COUNT);
+    /** Stands for the contents of tables in which an amount is an error. */
+    static final List<String> UNKNOWN_CONTENTS = List.of("unknown");
+
     private static final int KEY_COUNT = 6;
 
     /** What follows the first snapshot and its transactions. */
@@ -29,6 +35,17 @@ final class DebeziumHistory {
         RESTART,
         /** The upstream is restored to the LSN of the first snapshot. */
         RESTORE
+    }
+
+    /** What else happens after the first snapshot. */
+    enum Variant {
+        NONE,
+        /** Updates have a placeholder, also of rows that no record has brought. */
+        UNCHANGED_VALUES,
+        /** Topic a gets another partition, so keys move. */
+        ADDED_PARTITION,
+        /** Kafka Connect loses its offsets, and takes no snapshot. */
+        LOST_POSITION
     }
 
     record KafkaRecord(
@@ -44,7 +61,13 @@ final class DebeziumHistory {
     /** For each snapshot that ends, the record count from which the operator may confirm it. */
     final List<Integer> deliveredCounts = new ArrayList<>();
 
+    /** The number of records before topic a has got {@link #ADDED_PARTITION}. */
+    int addedPartitionIndex = Integer.MAX_VALUE;
+
     private final Random random;
+    private final Variant variant;
+    /** The keys of the rows whose amount no record has brought. */
+    private final Set<String> unknownKeys = new HashSet<>();
     /** By {@code table|id}. */
     private final Map<String, Integer> upstreamRows = new TreeMap<>();
     /** The rows whose deletion no record reports. */
@@ -56,7 +79,12 @@ final class DebeziumHistory {
     private long timeMillis = 1000;
 
     DebeziumHistory(Random random, LaterSnapshot laterSnapshot) {
+        this(random, laterSnapshot, Variant.NONE);
+    }
+
+    DebeziumHistory(Random random, LaterSnapshot laterSnapshot, Variant variant) {
         this.random = random;
+        this.variant = variant;
         TABLES.forEach(table -> random.ints(4, 0, KEY_COUNT).forEach(id -> upstreamRows.put(table + "|" + id, 0)));
         if (random.nextBoolean()) {
             upstreamRows.put("a|" + KEY_COUNT, 0);
@@ -69,6 +97,10 @@ final class DebeziumHistory {
         Map<String, Integer> firstRows = Map.copyOf(upstreamRows);
         addOverlappedSnapshot();
         addTransactions(4);
+        if (variant == Variant.LOST_POSITION) {
+            commitLsn = 0;
+            addTransactions(2);
+        }
         if (laterSnapshot == LaterSnapshot.BLOCKING) {
             upstreamRows.put("b|" + KEY_COUNT, 0);
             addSnapshot(selectTable(upstreamRows, "b"));
@@ -98,6 +130,10 @@ final class DebeziumHistory {
 
     /** Returns the rows that the tables must have after the last record, as {@code table|id|amount}. */
     List<String> listExpectedRows() {
+        return unknownKeys.isEmpty() ? listUpstreamRows() : UNKNOWN_CONTENTS;
+    }
+
+    private List<String> listUpstreamRows() {
         Map<String, Integer> rows = new TreeMap<>(staleRows);
         rows.putAll(upstreamRows);
         return rows.entrySet().stream()
@@ -126,8 +162,12 @@ final class DebeziumHistory {
         int firstIndex = records.size();
         consistentContents.add(listExpectedRows());
         for (int index = 0; index < count; index++) {
+            if (variant == Variant.ADDED_PARTITION && index == 1) {
+                addedPartitionIndex = Math.min(addedPartitionIndex, records.size());
+            }
             addTransaction(true);
-            consistentContents.add(listExpectedRows());
+            // A snapshot's rows can bring the unknown amounts before or after the following transactions.
+            consistentContents.addAll(List.of(listExpectedRows(), listUpstreamRows()));
             if (random.nextBoolean()) {
                 addRows(upstreamRows, commitLsn, lsn, true);
             }
@@ -148,6 +188,7 @@ final class DebeziumHistory {
         List<String> keys = List.copyOf(rows.keySet());
         for (int index = 0; index < keys.size(); index++) {
             String key = keys.get(index);
+            unknownKeys.remove(key);
             String marker = "true";
             if (isIncremental) {
                 marker = "incremental";
@@ -158,7 +199,7 @@ final class DebeziumHistory {
             }
             addEvent(
                     key,
-                    rows.getOrDefault(key, 0),
+                    rows.getOrDefault(key, 0).toString(),
                     "'op':'r'",
                     "'snapshot':'%s','lsn':%s,%s"
                             .formatted(
@@ -180,6 +221,19 @@ final class DebeziumHistory {
             if (isDelivered && random.nextInt(8) == 0) {
                 operation = "t";
             }
+            // Before the first snapshot is delivered, it has every row.
+            boolean isUnchanged = variant == Variant.UNCHANGED_VALUES
+                    && isDelivered
+                    && operation.equals("u")
+                    && (upstreamRows.containsKey(key) || (!deliveredCounts.isEmpty() && !staleRows.containsKey(key)))
+                    && random.nextBoolean();
+            if (isUnchanged && !upstreamRows.containsKey(key)) {
+                unknownKeys.add(key);
+            } else if (isUnchanged) {
+                amount = upstreamRows.getOrDefault(key, 0);
+            } else {
+                unknownKeys.removeAll(operation.equals("t") ? selectKeys(unknownKeys, table) : Set.of(key));
+            }
             for (Map<String, Integer> rows : List.of(upstreamRows, staleRows)) {
                 rows.keySet()
                         .removeAll(
@@ -190,7 +244,7 @@ final class DebeziumHistory {
             }
             addEvent(
                     key,
-                    amount,
+                    isUnchanged ? "'__debezium_unavailable_value'" : Integer.toString(amount),
                     "'op':'%s','transaction':{'id':'%d:%d','data_collection_order':%d}"
                             .formatted(operation, transactionId, ++lsn, countsByTable.merge(table, 1, Integer::sum)),
                     "'ts_ms':%d,'lsn':%d,%s".formatted(commitMillis, lsn, formatSequence(commitLsn, lsn)));
@@ -214,13 +268,17 @@ final class DebeziumHistory {
     }
 
     /** A truncation has no record key, and key only chooses its partition. */
-    private void addEvent(String key, int amount, String fields, String sourceFields) {
+    private void addEvent(String key, String amount, String fields, String sourceFields) {
         String table = key.substring(0, 1);
         int id = Integer.parseInt(key.substring(2));
+        String recordKey = "{\"id\":%d}".formatted(id);
+        int partitionIndex = records.size() >= addedPartitionIndex && table.equals("a")
+                ? Utils.toPositive(Utils.murmur2(recordKey.getBytes(UTF_8))) % (PARTITION_COUNT + 1)
+                : id % PARTITION_COUNT;
         addRecord(
-                new TopicPartition("p.s." + table, id % PARTITION_COUNT),
-                fields.contains("'op':'t'") ? null : "{\"id\":%d}".formatted(id),
-                "{%s,'%s':{'id':%d,'amount':%d},'source':{'connector':'postgresql','schema':'s','table':'%s',%s}}"
+                new TopicPartition("p.s." + table, partitionIndex),
+                fields.contains("'op':'t'") ? null : recordKey,
+                "{%s,'%s':{'id':%d,'amount':%s},'source':{'connector':'postgresql','schema':'s','table':'%s',%s}}"
                         .formatted(
                                 fields,
                                 fields.contains("'op':'d'") ? "before" : "after",
@@ -237,6 +295,10 @@ final class DebeziumHistory {
     private static String formatSequence(long previousCommitLsn, long lsn) {
         return "'sequence':'[%s,\\'%d\\']'"
                 .formatted(previousCommitLsn == 0 ? null : "\\'" + previousCommitLsn + "\\'", lsn);
+    }
+
+    private static Set<String> selectKeys(Set<String> keys, String table) {
+        return keys.stream().filter(key -> key.startsWith(table)).collect(Collectors.toSet());
     }
 
     private static Map<String, Integer> selectTable(Map<String, Integer> rows, String table) {

@@ -1,5 +1,10 @@
 package dev.lockstep.connectors.kafka;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.apache.kafka.common.utils.Utils;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.kafka.DebeziumHistory.KafkaRecord;
@@ -63,6 +68,51 @@ final class DebeziumReplayTest {
                 .containsExactly("a|0|1");
     }
 
+    @Test
+    void reportsADelayedRowWhoseKeyHasMovedToAnAddedPartition() {
+        int id = IntStream.range(1, 100)
+                .filter(key -> Utils.toPositive(Utils.murmur2(("{\"id\":" + key + "}").getBytes(UTF_8))) % 3 == 2)
+                .findFirst()
+                .orElseThrow();
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addPartition();
+            source.addRecords(
+                    List.of(moveRecord(createChange(2, "u", 0), DebeziumHistory.ADDED_PARTITION, id), createCommit(2, 1)));
+            source.fetchAllRecords();
+            source.addRecords(List.of(moveRecord(createIncrementalRow(PARTITION, 11), PARTITION, id)));
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has got more partitions");
+
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).containsExactly("a|0|1", "a|%d|2".formatted(id));
+        }
+    }
+
+    /** Debezium has missed transaction 2. Its first transaction afterward changes only a table that the source omits. */
+    @Test
+    @KnownBug(id = "L929", failure = "the failure after the lost position")
+    void reportsALostPositionBeforeATransactionOnOtherTables() {
+        KafkaRecord commit = createCommit(3, 1);
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(List.of(
+                    new KafkaRecord(commit.partition(), 1, null, commit.value().replace("s.a", "s.other")),
+                    createChange(4, "u", 0),
+                    createCommit(4, 1)));
+
+            assertThat(catchThrowable(source::fetchAllRecords)).as("the failure after the lost position").isNotNull();
+        }
+    }
+
+    private static KafkaRecord moveRecord(KafkaRecord record, TopicPartition partition, int id) {
+        return new KafkaRecord(
+                partition,
+                record.timeMillis(),
+                "{\"id\":%d}".formatted(id),
+                record.value().replaceFirst("\"after\":\\{\"id\":\\d", "\"after\":{\"id\":" + id));
+    }
+
     private static KafkaRecord createIncrementalRow(TopicPartition partition, long lsn) {
         return new KafkaRecord(partition, 1, "{\"id\":1}", """
                 {"op":"r","after":{"id":1,"amount":5},
@@ -87,18 +137,23 @@ final class DebeziumReplayTest {
 
     /** Applies the first transaction, then the other records, and returns the rows. */
     private static List<String> readRecords(List<KafkaRecord> records) {
-        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE)) {
-            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true)");
-            source.addRecords(records.subList(0, 2));
-            source.startAttempt();
-            source.fetchAllRecords();
-            assertThat(source.queryRows()).containsExactly("a|0|1");
+        try (ScriptedSource source = startSource(records.subList(0, 2))) {
             source.addRecords(records.subList(2, records.size()));
             for (int index = 0; index < LAST_TRANSACTION_ID; index++) {
                 source.fetchAllRecords();
             }
             return source.queryRows();
         }
+    }
+
+    private static ScriptedSource startSource(List<KafkaRecord> firstTransaction) {
+        ScriptedSource source = new ScriptedSource(Long.MAX_VALUE);
+        source.execute("ALTER SOURCE $s SET (snapshot_delivered = true)");
+        source.addRecords(firstTransaction);
+        source.startAttempt();
+        source.fetchAllRecords();
+        assertThat(source.queryRows()).containsExactly("a|0|1");
+        return source;
     }
 
     private static KafkaRecord createChange(int transactionId, String operation, int keyPaddingBytes) {

@@ -192,7 +192,7 @@ final class DebeziumValueTest {
         assertThatThrownBy(() -> CLUSTER.queryRows("SELECT body FROM " + name))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNREPRESENTABLE_SOURCE_VALUE);
 
-        events.add("{'op':'r','after':{'id':1,'amount':3,'body':'large'}}");
+        events.add("{'op':'r','after':{'id':1,'amount':3,'body':'large'},'source':{'snapshot':'incremental'}}");
         setEvents(events.toArray(String[]::new));
 
         waitForRows("1|3|large|t", "2|2|old|t");

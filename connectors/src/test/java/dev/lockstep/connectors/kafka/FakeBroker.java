@@ -1,5 +1,9 @@
 package dev.lockstep.connectors.kafka;
 
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.config.ConfigResource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -49,6 +53,9 @@ import org.apache.kafka.common.requests.ResponseHeader;
 final class FakeBroker implements AutoCloseable {
     static final String TOPIC = "events";
 
+    /** Precedes the key of a record without a value. */
+    static final String TOMBSTONE_PREFIX = "tombstone of ";
+
     /** The value that stands for a transaction marker. */
     static final String MARKER = "marker";
 
@@ -94,6 +101,8 @@ final class FakeBroker implements AutoCloseable {
     private volatile State state = new State(List.of(this), 0, List.of());
     private volatile String advertisedHost = "127.0.0.1";
     private volatile Duration fetchDelay = Duration.ZERO;
+    private volatile Duration tombstoneRetention = Duration.ofDays(1);
+    private volatile Runnable metadataListener = () -> {};
 
     FakeBroker() throws IOException {
         var _ = threads.submit(() -> {
@@ -117,6 +126,15 @@ final class FakeBroker implements AutoCloseable {
     /** host must resolve to the loopback address. */
     void setAdvertisedHost(String host) {
         advertisedHost = host;
+    }
+
+    void setTombstoneRetention(Duration retention) {
+        tombstoneRetention = retention;
+    }
+
+    /** listener runs after each description of the cluster is created. */
+    void setMetadataListener(Runnable listener) {
+        metadataListener = listener;
     }
 
     void setFetchDelay(Duration delay) {
@@ -178,8 +196,20 @@ final class FakeBroker implements AutoCloseable {
             case FIND_COORDINATOR -> findCoordinator((FindCoordinatorRequest) request, state);
             case OFFSET_COMMIT -> commitOffsets((OffsetCommitRequest) request);
             case OFFSET_FETCH -> fetchOffsets((OffsetFetchRequest) request);
+            case DESCRIBE_CONFIGS -> describeConfigs();
             default -> listVersions();
         };
+    }
+
+    private ApiMessage describeConfigs() {
+        return new DescribeConfigsResponseData()
+                .setResults(List.of(new DescribeConfigsResponseData.DescribeConfigsResult()
+                        .setResourceType(ConfigResource.Type.TOPIC.id())
+                        .setResourceName(TOPIC)
+                        .setConfigs(List.of(new DescribeConfigsResponseData.DescribeConfigsResourceResult()
+                                .setName(TopicConfig.DELETE_RETENTION_MS_CONFIG)
+                                .setConfigSource(DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id())
+                                .setValue(Long.toString(tombstoneRetention.toMillis()))))));
     }
 
     private static ApiMessage listVersions() {
@@ -187,6 +217,7 @@ final class FakeBroker implements AutoCloseable {
         for (ApiKeys key : List.of(
                 ApiKeys.API_VERSIONS,
                 ApiKeys.METADATA,
+                ApiKeys.DESCRIBE_CONFIGS,
                 ApiKeys.LIST_OFFSETS,
                 ApiKeys.FETCH,
                 ApiKeys.FIND_COORDINATOR,
@@ -253,6 +284,7 @@ final class FakeBroker implements AutoCloseable {
                                         .setReplicaNodes(ids)
                                         .setIsrNodes(ids))
                                 .toList()));
+        metadataListener.run();
         return response;
     }
 
@@ -326,7 +358,9 @@ final class FakeBroker implements AutoCloseable {
                         offset,
                         Compression.NONE,
                         log.recordEpoch,
-                        new SimpleRecord(log.timestamp, value.getBytes(UTF_8))));
+                        value.startsWith(TOMBSTONE_PREFIX)
+                                ? new SimpleRecord(log.timestamp, value.substring(TOMBSTONE_PREFIX.length()).getBytes(UTF_8), null)
+                                : new SimpleRecord(log.timestamp, value.getBytes(UTF_8))));
         };
     }
 }

@@ -77,6 +77,12 @@ final class ScriptedSource implements AutoCloseable {
         cursors.forEach((partition, cursor) -> cursor.recordFetch(0, getEndOffset(partition)));
     }
 
+    /** Restarts the source, as a new partition does. */
+    void addPartition() {
+        partitions.add(DebeziumHistory.ADDED_PARTITION);
+        startAttempt();
+    }
+
     /** Discards all that is not saved, and starts at the saved positions with the current options. */
     void startAttempt() {
         closeWriter();
@@ -103,7 +109,7 @@ final class ScriptedSource implements AutoCloseable {
             if (writer.getPosition(offsetName) == null) {
                 writer.commitTransaction(offsetName, 0);
             }
-            PartitionCursor cursor = new PartitionCursor(partition, offsetName, writer, groupOffsets, false, false);
+            PartitionCursor cursor = new PartitionCursor(partition, offsetName, writer, groupOffsets, new CompactionCheck(context, writer, () -> 0L), false);
             cursor.rewindToLastRecord(0);
             cursors.put(partition, cursor);
         }
@@ -151,7 +157,9 @@ final class ScriptedSource implements AutoCloseable {
             return CLUSTER.queryRows(
                     "SELECT 'a', * FROM %1$s_a UNION ALL SELECT 'b', * FROM %1$s_b ORDER BY 1, 2".formatted(name));
         } catch (LockstepException failure) {
-            if (failure.getCode() != ErrorCode.SOURCE_UNAVAILABLE) {
+            if (failure.getCode() == ErrorCode.UNREPRESENTABLE_SOURCE_VALUE) {
+                return DebeziumHistory.UNKNOWN_CONTENTS;
+            } else if (failure.getCode() != ErrorCode.SOURCE_UNAVAILABLE) {
                 throw failure;
             }
             return null;

@@ -1,5 +1,8 @@
 package dev.lockstep.connectors.kafka;
 
+import dev.lockstep.connectors.kafka.DebeziumHistory.Variant;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,9 +21,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(300)
 final class TransactionAssemblerTest {
     private static final int INTERLEAVING_COUNT = 3;
+    private static final int PLAIN_SEED_COUNT = 8;
+    /** Ends a run in which an accepted gap returns. */
+    private static final int MAX_GAP_COUNT = 10;
+    private static final String SNAPSHOT_GAP = "is of a new snapshot";
+    private static final String LATE_ROW_GAP = "has got more partitions";
+    private static final String LOST_POSITION_GAP = "has lost its position";
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("lockstep.seedCount", 8));
+        return IntStream.range(0, Integer.getInteger("lockstep.seedCount", 14));
     }
 
     /** Every visible state is an upstream commit, and neither the gaps nor the last rows depend on the order of the fetches. */
@@ -29,13 +38,21 @@ final class TransactionAssemblerTest {
     void appliesOneLogEquallyInAnyInterleaving(int seed) {
         Random random = new Random(seed);
         LaterSnapshot laterSnapshot = LaterSnapshot.values()[seed % LaterSnapshot.values().length];
-        DebeziumHistory history = new DebeziumHistory(random, laterSnapshot);
+        Variant variant = seed < PLAIN_SEED_COUNT ? Variant.NONE : Variant.values()[1 + seed % (Variant.values().length - 1)];
+        DebeziumHistory history = new DebeziumHistory(random, laterSnapshot, variant);
         for (int index = 0; index < INTERLEAVING_COUNT; index++) {
             // The first run finds the whole log, and the last one commits each change as a part.
             try (ScriptedSource source = new ScriptedSource(index == INTERLEAVING_COUNT - 1 ? 0 : Long.MAX_VALUE)) {
-                int gapCount = readHistory(history, source, random, index == 0 ? history.records.size() : 8);
+                List<String> gaps = readHistory(history, source, random, index == 0 ? history.records.size() : 8);
 
-                assertThat(gapCount).isEqualTo(laterSnapshot == LaterSnapshot.NONE ? 0 : 1);
+                // Only the repeated batch has late rows, and only in some orders.
+                if (variant == Variant.ADDED_PARTITION) {
+                    gaps.removeAll(List.of(LATE_ROW_GAP));
+                }
+                if (variant == Variant.LOST_POSITION) {
+                    assertThat(gaps.removeFirst()).isEqualTo(LOST_POSITION_GAP);
+                }
+                assertThat(gaps).isEqualTo(laterSnapshot == LaterSnapshot.NONE ? List.of() : List.of(SNAPSHOT_GAP));
                 assertThat(source.queryRows()).isEqualTo(history.listExpectedRows());
             }
         }
@@ -116,10 +133,10 @@ final class TransactionAssemblerTest {
         }
     }
 
-    /** Delivers up to batchSize records at a time, confirms and accepts as the manual says, and returns the number of gaps. */
-    private static int readHistory(DebeziumHistory history, ScriptedSource source, Random random, int batchSize) {
+    /** Delivers up to batchSize records at a time, confirms and accepts as the manual says, and returns the kinds of the gaps. */
+    private static List<String> readHistory(DebeziumHistory history, ScriptedSource source, Random random, int batchSize) {
         int deliveredCount = 0;
-        int gapCount = 0;
+        List<String> gaps = new ArrayList<>();
         boolean isConfirmed = false;
         source.startAttempt();
         while (deliveredCount < history.records.size() || !isConfirmed || source.hasUnreadRecords()) {
@@ -137,10 +154,16 @@ final class TransactionAssemblerTest {
                 source.fetchRecords(
                         source.partitions.get(random.nextInt(source.partitions.size())), 1 + random.nextInt(4));
             } catch (ConnectorException gap) {
-                assertThat(gap).hasMessageContaining("is of a new snapshot");
+                String kind = Stream.of(SNAPSHOT_GAP, LATE_ROW_GAP, LOST_POSITION_GAP)
+                        .filter(gap.toString()::contains)
+                        .findFirst()
+                        .orElseThrow(() -> gap);
                 assertThat(source.queryRows()).isNull();
-                assertThat(++gapCount).isOne();
-                deliveredCount = deliverRecords(history, source, deliveredCount, history.deliveredCounts.getLast());
+                assertThat(gaps).hasSizeLessThan(MAX_GAP_COUNT);
+                gaps.add(kind);
+                if (kind.equals(SNAPSHOT_GAP)) {
+                    deliveredCount = deliverRecords(history, source, deliveredCount, history.deliveredCounts.getLast());
+                }
                 source.execute("ALTER SOURCE $s ACCEPT GAP");
                 source.startAttempt();
             }
@@ -150,11 +173,14 @@ final class TransactionAssemblerTest {
             }
         }
         source.fetchAllRecords();
-        return gapCount;
+        return gaps;
     }
 
     private static int deliverRecords(DebeziumHistory history, ScriptedSource source, int startIndex, int endIndex) {
         int clampedIndex = Math.clamp(endIndex, startIndex, history.records.size());
+        if (clampedIndex > history.addedPartitionIndex && !source.partitions.contains(DebeziumHistory.ADDED_PARTITION)) {
+            source.addPartition();
+        }
         source.addRecords(history.records.subList(startIndex, clampedIndex));
         return clampedIndex;
     }

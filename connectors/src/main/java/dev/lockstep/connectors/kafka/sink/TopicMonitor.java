@@ -1,5 +1,9 @@
 package dev.lockstep.connectors.kafka.sink;
 
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import java.util.stream.IntStream;
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.connectors.kafka.AdvertisedHosts;
@@ -14,8 +18,8 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Describes a connected sink's data topic periodically, since its producer follows a replaced topic and new brokers silently. */
-final class TopicMonitor implements AutoCloseable {
+/** Describes a connected sink's data topic periodically, since its producer follows a replaced topic, a truncated partition and new brokers silently. */
+public final class TopicMonitor implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
     private final Admin admin;
@@ -23,15 +27,29 @@ final class TopicMonitor implements AutoCloseable {
     private final AdvertisedHosts hosts;
     private final IntervalTimer timer = new IntervalTimer(INTERVAL);
     private @Nullable KafkaFuture<TopicDescription> request;
+    /** Yields whether a partition ends before the records that were committed when it was sent. */
+    private @Nullable KafkaFuture<Boolean> truncationRequest;
 
-    TopicMonitor(Map<String, Object> clientSettings, TopicDescription topic, AdvertisedHosts hosts) {
+    public TopicMonitor(Map<String, Object> clientSettings, TopicDescription topic, AdvertisedHosts hosts) {
         admin = Admin.create(clientSettings);
         this.topic = topic;
         this.hosts = hosts;
     }
 
-    /** Throws if the last description has failed or is of another topic. It does not wait for the brokers. */
-    void checkTopic() {
+    /**
+     * Throws if the last description has failed or is of another topic, or a partition lacks records. It does not wait for the brokers.
+     *
+     * @param endOffsets by partition, the offset after the last committed record
+     */
+    public void checkTopic(long[] endOffsets) {
+        if (truncationRequest != null && truncationRequest.isDone()) {
+            // A partition without a leader stops only the transactions that write it.
+            if (!truncationRequest.isCompletedExceptionally() && KafkaFutures.awaitResult(truncationRequest)) {
+                throw ConnectorException.createTransient(
+                        "topic \"%s\" has lost committed records; the sink takes a new snapshot", topic.name());
+            }
+            truncationRequest = null;
+        }
         if (request != null && request.isDone()) {
             TopicDescription current = KafkaFutures.awaitResult(request);
             request = null;
@@ -40,12 +58,25 @@ final class TopicMonitor implements AutoCloseable {
                         "topic \"%s\" was replaced; the sink takes a new snapshot", topic.name());
             }
             current.partitions().forEach(partition -> hosts.checkBrokers(partition.replicas()));
+            if (truncationRequest == null) {
+                truncationRequest = requestTruncationCheck(endOffsets.clone());
+            }
         }
         if (request == null && timer.restartIfElapsed()) {
             request = requireNonNull(admin.describeTopics(List.of(topic.name()))
                     .topicNameValues()
                     .get(topic.name()));
         }
+    }
+
+    private KafkaFuture<Boolean> requestTruncationCheck(long[] endOffsets) {
+        List<TopicPartition> partitions = IntStream.range(0, endOffsets.length)
+                .mapToObj(index -> new TopicPartition(topic.name(), index))
+                .toList();
+        return admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()))
+                .all()
+                .thenApply(latestOffsets -> latestOffsets.entrySet().stream()
+                        .anyMatch(latest -> latest.getValue().offset() < endOffsets[latest.getKey().partition()]));
     }
 
     @Override

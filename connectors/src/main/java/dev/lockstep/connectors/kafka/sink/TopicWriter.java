@@ -124,7 +124,7 @@ public final class TopicWriter implements SinkTarget {
 
     @Override
     public void commitChanges(Cursor newCursor) throws IOException, SQLException {
-        monitor.checkTopic();
+        monitor.checkTopic(endOffsets);
         producer.beginTransaction();
         SentOffsets sent = new SentOffsets(topic, endOffsets);
         buffer.drainRecords((hash, key, value) -> sent.sendRecord(producer, hash % endOffsets.length, key, value));

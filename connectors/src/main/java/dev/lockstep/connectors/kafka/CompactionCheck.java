@@ -1,0 +1,49 @@
+package dev.lockstep.connectors.kafka;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Suppliers;
+import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.source.PositionStore;
+import dev.lockstep.gateway.read.SourceFreshness;
+import java.util.function.Supplier;
+
+/**
+ * Decides whether a source may pass offsets that compaction has removed. A later record supersedes each of them, except a tombstone, which
+ * is itself removed {@code delete.retention.ms} after the earlier records of its key. So none is missing if the source was current within that
+ * time. Before it is first current, it can have applied such an earlier record only since its first start.
+ */
+final class CompactionCheck {
+    private static final String START_TIME_NAME = "first start time";
+
+    private final PositionStore positions;
+    private final boolean isAllowed;
+    private final boolean needsTombstones;
+    private final Supplier<Long> tombstoneRetentionMillis;
+
+    /** retentionFetcher returns the topic's {@code delete.retention.ms}. It is called at most once, when offsets are missing. */
+    CompactionCheck(ConnectorContext context, PositionStore positions, Supplier<Long> retentionFetcher) {
+        this.positions = positions;
+        isAllowed = Boolean.parseBoolean(context.getOption("allow_compaction", "false"));
+        needsTombstones = !context.getOption("format", "lockstep").equals("lockstep");
+        tombstoneRetentionMillis = Suppliers.memoize(retentionFetcher::get);
+    }
+
+    /** Adds the time of the first start to the open transaction. */
+    void recordStart() {
+        if (positions.getPosition(START_TIME_NAME) == null) {
+            positions.putPosition(START_TIME_NAME, System.currentTimeMillis());
+        }
+    }
+
+    boolean isAllowed() {
+        return isAllowed;
+    }
+
+    boolean mayHaveRemovedTombstones() {
+        long currentAsOf = requireNonNullElse(
+                positions.getPosition(SourceFreshness.POSITION_NAME),
+                requireNonNullElse(positions.getPosition(START_TIME_NAME), 0L));
+        return needsTombstones && System.currentTimeMillis() - currentAsOf >= tombstoneRetentionMillis.get();
+    }
+}

@@ -1,0 +1,184 @@
+package dev.lockstep.connectors.kafka;
+
+import dev.lockstep.testing.KnownBug;
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.connectors.ConnectorCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The gaps of a source with {@code atomicity = record}. In SQL, {@code $t} stands for the name of the source and its table. */
+@Timeout(300)
+final class RecordGapTest {
+    private static final ConnectorCluster CLUSTER = ConnectorCluster.getShared();
+    private static final String DEBEZIUM_OPTIONS = "envelope = debezium, nulls_preserved = true, all_changes_delivered = true";
+
+    private final String name = "events_" + UUID.randomUUID().toString().replace("-", "");
+    private FakeBroker broker;
+
+    @BeforeEach
+    void startBroker() throws IOException {
+        broker = new FakeBroker();
+        execute("CREATE TABLE $t (id int PRIMARY KEY)");
+    }
+
+    @AfterEach
+    void stopBroker() throws IOException {
+        execute("DROP TABLE $t CASCADE");
+        broker.close();
+    }
+
+    @Test
+    void passesCompactedOffsetsOnlyWithinTheRetentionOfTombstones() {
+        setValues(0, "{'id':1}", FakeBroker.COMPACTED, "{'id':2}");
+        createSource("allow_compaction = true");
+        waitForIds("1", "2");
+        execute("ALTER SOURCE $t SET (security_protocol = ssl, sslrootcert = '/absent.pem')");
+        waitUntil(() -> assertThat(queryStatus()).matches("(retrying|failed).*"));
+        broker.setTombstoneRetention(Duration.ZERO);
+        setValues(0, "{'id':1}", FakeBroker.COMPACTED, "{'id':2}", FakeBroker.COMPACTED, "{'id':3}");
+
+        execute("ALTER SOURCE $t RESET (security_protocol, sslrootcert)");
+
+        acceptGap("unread tombstones");
+        waitForIds("1", "2", "3");
+    }
+
+    @Test
+    void deletesAtDebeziumsTombstoneIfCompactionIsAllowed() {
+        setValues(
+                0,
+                formatEvent("c", 1, 10),
+                FakeBroker.COMPACTED,
+                FakeBroker.TOMBSTONE_PREFIX + "{'id':1}",
+                formatEvent("c", 2, 20));
+
+        createSource(DEBEZIUM_OPTIONS + ", allow_compaction = true");
+
+        waitForIds("2");
+    }
+
+    @Test
+    void reportsDebeziumsRecordsThatWereDeletedBeforeTheFirstStart() {
+        setValues(1, formatEvent("r", 1, 10), formatEvent("r", 2, 10));
+
+        createSource(DEBEZIUM_OPTIONS);
+
+        acceptGap("unread records were deleted");
+        waitForIds("2");
+    }
+
+    @Test
+    void reportsASecondSnapshotOnce() {
+        setValues(0, formatEvent("r", 1, 10), formatEvent("r", 2, 20), formatEvent("r", 1, 10), formatEvent("r", 3, 20));
+
+        createSource(DEBEZIUM_OPTIONS);
+
+        acceptGap("offset=1 is of a new snapshot");
+        waitForIds("1", "2", "3");
+    }
+
+    @Test
+    void reportsAFirstSnapshotAfterAChange() {
+        setValues(0, formatEvent("c", 1, 10), formatEvent("r", 2, 20));
+
+        createSource(DEBEZIUM_OPTIONS);
+
+        acceptGap("offset=1 is of a new snapshot");
+        waitForIds("1", "2");
+    }
+
+    @Test
+    void reportsAFirstSnapshotForATableWithRows() {
+        execute("INSERT INTO $t VALUES (1)");
+        setValues(0, formatEvent("r", 2, 20));
+
+        createSource(DEBEZIUM_OPTIONS);
+
+        acceptGap("offset=0 is of a new snapshot");
+        waitForIds("1", "2");
+    }
+
+    /** Another partition's change can be read before the snapshot. */
+    @Test
+    void appliesASnapshotThatPrecedesTheAppliedChangesAndAnIncrementalOne() {
+        setValues(
+                0,
+                formatEvent("c", 1, 20),
+                formatEvent("r", 2, 10),
+                formatEvent("r", 3, 30).replace("'lsn'", "'snapshot':'incremental','lsn'"));
+
+        createSource(DEBEZIUM_OPTIONS);
+
+        waitForIds("1", "2", "3");
+    }
+
+    /** The insert is delayed in the key's old partition. */
+    @Test
+    @KnownBug(id = "W932", failure = "the rows after both partitions")
+    void ordersTheEventsOfAKeyThatMovesToAnAddedPartition() {
+        setValues(0, formatEvent("c", 0, 5));
+        createSource(DEBEZIUM_OPTIONS);
+        waitForIds("0");
+        String deletion = formatEvent("d", 1, 20).replace("after", "before");
+        FakeBroker.Log addedLog = createLog(0, deletion, formatEvent("c", 2, 30));
+        setLogs(createLog(0, formatEvent("c", 0, 5)), addedLog);
+        waitForIds("0", "2");
+
+        setLogs(createLog(0, formatEvent("c", 0, 5), formatEvent("c", 1, 10), formatEvent("c", 3, 40)), addedLog);
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows("TABLE " + name)).contains("3"));
+        assertThat(CLUSTER.queryRows("TABLE " + name)).as("the rows after both partitions").doesNotContain("1");
+    }
+
+    /** The event's time equals its LSN. */
+    private static String formatEvent(String operation, int id, int lsn) {
+        return "{'op':'%1$s','after':{'id':%2$d},'ts_ms':%3$d,'source':{'lsn':%3$d}}".formatted(operation, id, lsn);
+    }
+
+    private void setValues(int firstOffset, String... values) {
+        setLogs(createLog(firstOffset, values));
+    }
+
+    private void setLogs(FakeBroker.Log... logs) {
+        broker.setState(new FakeBroker.State(List.of(broker), List.of(logs), 0));
+    }
+
+    private static FakeBroker.Log createLog(int firstOffset, String... values) {
+        return new FakeBroker.Log(Arrays.stream(values).map(value -> value.replace('\'', '"')).toList(), firstOffset);
+    }
+
+    private void createSource(String options) {
+        execute("CREATE SOURCE $t FROM kafka INTO $t WITH (bootstrap_servers = '127.0.0.1:%d', topic = %s, format = json, atomicity = record, %s)"
+                .formatted(broker.getPort(), FakeBroker.TOPIC, options));
+    }
+
+    private void acceptGap(String expectedError) {
+        waitUntil(() -> assertThat(queryStatus()).startsWith("failed").contains(expectedError, "ACCEPT GAP"));
+        execute("ALTER SOURCE $t ACCEPT GAP");
+    }
+
+    private void waitForIds(String... expectedIds) {
+        waitUntil(() -> assertThat(CLUSTER.queryRows("TABLE " + name))
+                .as(this::queryStatus)
+                .containsExactlyInAnyOrder(expectedIds));
+    }
+
+    private String queryStatus() {
+        return String.join(
+                "",
+                CLUSTER.queryRows("SELECT state, last_error FROM lockstep.connectors WHERE name = '%s'".formatted(name)));
+    }
+
+    private void execute(String script) {
+        CLUSTER.execute(script.replace("$t", name));
+    }
+}
