@@ -13,6 +13,7 @@ Independent model-run tests listed these from reading the code or from one obser
 | Full log disks discard the write outcomes that a table's replay or a gateway needs, so an aborted write could appear | Outcomes go only after the default retention of 10 minutes, at which a checkpoint ends them too. A read of discarded ones gets `cursor_expired`, never an empty list. A replay then stays `unavailable`, and a gateway reports `outcome_unknown` | `WriteOutcomeRetentionTest`; reading of `ShardReplay` and `WriteOutcomes` |
 | Memory pressure frees a dropped table early, which ends its `AS OF` within the window | The shard then answers `timestamp_compacted`, and the gateway has the table replayed from a checkpoint | On a real cluster, dropping 5,000 views advanced the same drop horizon. Two dropped tables, one keyless, were then replayed and had the right rows. Not run with an exhausted memory budget |
 | An `EXTENSION` join in a pool that skips timestamps reads a table that is ahead | It reads the table only for a change of its index. The index emits when it is flushed, and by then the scans have passed on all deferred deltas, so the join has had every row that it finds | `RandomPlanTest.matchesFromScratchEvaluationAfterSkippedTimestamps` |
+| A Kafka source with an idle partition whose last record has expired stops at a gap after a switchover | The new primary verifies the offset in the old incarnation's consumer group. Only a deletion during the switchover itself is a gap, as during any disconnection | A real switchover and a later reconnection continued; `SavedGapTest.continuesInAnotherIncarnationAfterARecordedDeletion` |
 
 ## Real, but left unchanged
 

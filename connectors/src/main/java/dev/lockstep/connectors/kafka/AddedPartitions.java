@@ -26,7 +26,8 @@ record AddedPartitions(
     void recordFirstCounts() {
         for (String topic : tableQueues.keySet()) {
             if (positions.getPosition(FIRST_COUNT_PREFIX + topic) == 0) {
-                positions.putPosition(FIRST_COUNT_PREFIX + topic, tableQueues.get(topic).size());
+                positions.putPosition(
+                        FIRST_COUNT_PREFIX + topic, tableQueues.get(topic).size());
                 positions.commitTransaction();
             }
         }
@@ -48,8 +49,13 @@ record AddedPartitions(
         boolean isLate = queues.stream()
                 .anyMatch(other -> other.getCursor().getPartition().partition() == currentIndex
                         && appliedChanges.hasChangeAfter(other, row));
-        if (isLate && AppliedChanges.getTimeMicros(row.change(), row.recordMillis()) > positions.getPosition(GAP_TIME_PREFIX + topic)) {
-            long gapMicros = queues.stream().mapToLong(appliedChanges::getLastChangeMicros).max().orElseThrow();
+        if (isLate
+                && AppliedChanges.getTimeMicros(row.change(), row.recordMillis())
+                        > positions.getPosition(GAP_TIME_PREFIX + topic)) {
+            long gapMicros = queues.stream()
+                    .mapToLong(appliedChanges::getLastChangeMicros)
+                    .max()
+                    .orElseThrow();
             throw positions.saveGap(
                     state,
                     queue.describeFirstRecord()

@@ -23,8 +23,9 @@ final class GapException extends RuntimeException {
         UNREAD_COMPACTED("compaction may have deleted unread records" + COMPACTION_ADVICE),
         LAST_AND_UNREAD_COMPACTED("compaction may have deleted unread records, and the last applied one, which would"
                 + " show a refilled log" + COMPACTION_ADVICE),
-        TOMBSTONES_COMPACTED("the source was behind for longer than the topic's delete.retention.ms, so compaction may have"
-                + " deleted unread tombstones, whose rows would stay");
+        TOMBSTONES_COMPACTED(
+                "the source was behind for longer than the topic's delete.retention.ms, so compaction may have"
+                        + " deleted unread tombstones, whose rows would stay");
 
         private final String description;
 

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class RecordApplier implements RecordHandler {
     /** Adds a record's changes to the open transaction, or throws a LockstepException. */
     private interface ChangeReader {
-        void addChanges(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value) throws IOException;
+        void addChanges(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value)
+                throws IOException;
     }
 
     private final SourceState state;
@@ -127,9 +128,11 @@ final class RecordApplier implements RecordHandler {
     }
 
     /** A null event is the tombstone that follows a delete. Compaction removes the delete in its favor. */
-    private ChangeReader createEventReader(RecordFormat format, CatalogTable table, RecordDecoder decoder, RowWriter rows) {
+    private ChangeReader createEventReader(
+            RecordFormat format, CatalogTable table, RecordDecoder decoder, RowWriter rows) {
         DebeziumWriter changes = format.createDebeziumWriter(table, context.getOption("topic"), writer);
-        RecordSnapshotCheck snapshotCheck = new RecordSnapshotCheck(context.getCluster(), table.definition(), writer, state);
+        RecordSnapshotCheck snapshotCheck =
+                new RecordSnapshotCheck(context.getCluster(), table.definition(), writer, state);
         boolean allowsCompaction = Boolean.parseBoolean(context.getOption("allow_compaction", "false"));
         return (cursor, recordMillis, key, value) -> {
             JsonNode event = value == null ? NullNode.getInstance() : decoder.decodeBytes(value);

@@ -1,13 +1,9 @@
 package dev.lockstep.connectors.kafka;
 
-import com.google.common.collect.Iterables;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.config.ConfigResource;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import java.util.Collection;
@@ -17,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -24,6 +21,9 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Blocking requests about the topics of a source. */
@@ -95,8 +95,11 @@ record TopicMetadata(Admin admin, List<String> topics, AdvertisedHosts hosts) {
     long fetchTombstoneRetentionMillis() {
         ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, Iterables.getOnlyElement(topics));
         try {
-            Config config = requireNonNull(KafkaFutures.awaitResult(admin.describeConfigs(List.of(topic)).all()).get(topic));
-            return Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
+            Config config = requireNonNull(KafkaFutures.awaitResult(
+                            admin.describeConfigs(List.of(topic)).all())
+                    .get(topic));
+            return Long.parseLong(
+                    config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
         } catch (TopicAuthorizationException _) {
             throw ConnectorException.createPermanent(
                     "allow_compaction needs the permission DESCRIBE_CONFIGS on topic \"%s\", to read its delete.retention.ms",

@@ -1,9 +1,9 @@
 package dev.lockstep.connectors.kafka;
 
-import dev.lockstep.testing.KnownBug;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +57,9 @@ final class AdvertisedHostsTest extends KafkaFixture {
             execute("ALTER SOURCE $t SET (bootstrap_servers = '127.0.0.1:%d')".formatted(bootstrap.getPort()));
 
             waitForRefusal(name);
-            assertThat(advertised.getConnectionCount()).as("the connections to the new broker").isZero();
+            assertThat(advertised.getConnectionCount())
+                    .as("the connections to the new broker")
+                    .isZero();
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.kafka.common.utils.Utils;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Generates the records that Debezium writes for random transactions on the tables {@code a} and {@code b}, and the rows that a source may show. */

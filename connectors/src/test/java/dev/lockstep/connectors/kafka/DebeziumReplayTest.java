@@ -1,17 +1,17 @@
 package dev.lockstep.connectors.kafka;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.kafka.common.utils.Utils;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lockstep.connectors.kafka.DebeziumHistory.KafkaRecord;
 import dev.lockstep.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -76,8 +76,8 @@ final class DebeziumReplayTest {
                 .orElseThrow();
         try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
             source.addPartition();
-            source.addRecords(
-                    List.of(moveRecord(createChange(2, "u", 0), DebeziumHistory.ADDED_PARTITION, id), createCommit(2, 1)));
+            source.addRecords(List.of(
+                    moveRecord(createChange(2, "u", 0), DebeziumHistory.ADDED_PARTITION, id), createCommit(2, 1)));
             source.fetchAllRecords();
             source.addRecords(List.of(moveRecord(createIncrementalRow(PARTITION, 11), PARTITION, id)));
 
@@ -101,7 +101,9 @@ final class DebeziumReplayTest {
                     createChange(4, "u", 0),
                     createCommit(4, 1)));
 
-            assertThat(catchThrowable(source::fetchAllRecords)).as("the failure after the lost position").isNotNull();
+            assertThat(catchThrowable(source::fetchAllRecords))
+                    .as("the failure after the lost position")
+                    .isNotNull();
         }
     }
 

@@ -1,9 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
-import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.config.ConfigResource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -25,7 +21,10 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -39,6 +38,7 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
@@ -359,7 +359,11 @@ final class FakeBroker implements AutoCloseable {
                         Compression.NONE,
                         log.recordEpoch,
                         value.startsWith(TOMBSTONE_PREFIX)
-                                ? new SimpleRecord(log.timestamp, value.substring(TOMBSTONE_PREFIX.length()).getBytes(UTF_8), null)
+                                ? new SimpleRecord(
+                                        log.timestamp,
+                                        value.substring(TOMBSTONE_PREFIX.length())
+                                                .getBytes(UTF_8),
+                                        null)
                                 : new SimpleRecord(log.timestamp, value.getBytes(UTF_8))));
         };
     }

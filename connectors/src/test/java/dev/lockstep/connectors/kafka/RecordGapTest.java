@@ -1,10 +1,10 @@
 package dev.lockstep.connectors.kafka;
 
-import dev.lockstep.testing.KnownBug;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.ConnectorCluster;
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 final class RecordGapTest {
     private static final ConnectorCluster CLUSTER = ConnectorCluster.getShared();
-    private static final String DEBEZIUM_OPTIONS = "envelope = debezium, nulls_preserved = true, all_changes_delivered = true";
+    private static final String DEBEZIUM_OPTIONS =
+            "envelope = debezium, nulls_preserved = true, all_changes_delivered = true";
 
     private final String name = "events_" + UUID.randomUUID().toString().replace("-", "");
     private FakeBroker broker;
@@ -78,7 +79,8 @@ final class RecordGapTest {
 
     @Test
     void reportsASecondSnapshotOnce() {
-        setValues(0, formatEvent("r", 1, 10), formatEvent("r", 2, 20), formatEvent("r", 1, 10), formatEvent("r", 3, 20));
+        setValues(
+                0, formatEvent("r", 1, 10), formatEvent("r", 2, 20), formatEvent("r", 1, 10), formatEvent("r", 3, 20));
 
         createSource(DEBEZIUM_OPTIONS);
 
@@ -136,7 +138,9 @@ final class RecordGapTest {
         setLogs(createLog(0, formatEvent("c", 0, 5), formatEvent("c", 1, 10), formatEvent("c", 3, 40)), addedLog);
 
         waitUntil(() -> assertThat(CLUSTER.queryRows("TABLE " + name)).contains("3"));
-        assertThat(CLUSTER.queryRows("TABLE " + name)).as("the rows after both partitions").doesNotContain("1");
+        assertThat(CLUSTER.queryRows("TABLE " + name))
+                .as("the rows after both partitions")
+                .doesNotContain("1");
     }
 
     /** The event's time equals its LSN. */
@@ -153,12 +157,14 @@ final class RecordGapTest {
     }
 
     private static FakeBroker.Log createLog(int firstOffset, String... values) {
-        return new FakeBroker.Log(Arrays.stream(values).map(value -> value.replace('\'', '"')).toList(), firstOffset);
+        return new FakeBroker.Log(
+                Arrays.stream(values).map(value -> value.replace('\'', '"')).toList(), firstOffset);
     }
 
     private void createSource(String options) {
-        execute("CREATE SOURCE $t FROM kafka INTO $t WITH (bootstrap_servers = '127.0.0.1:%d', topic = %s, format = json, atomicity = record, %s)"
-                .formatted(broker.getPort(), FakeBroker.TOPIC, options));
+        execute(
+                "CREATE SOURCE $t FROM kafka INTO $t WITH (bootstrap_servers = '127.0.0.1:%d', topic = %s, format = json, atomicity = record, %s)"
+                        .formatted(broker.getPort(), FakeBroker.TOPIC, options));
     }
 
     private void acceptGap(String expectedError) {
@@ -175,7 +181,8 @@ final class RecordGapTest {
     private String queryStatus() {
         return String.join(
                 "",
-                CLUSTER.queryRows("SELECT state, last_error FROM lockstep.connectors WHERE name = '%s'".formatted(name)));
+                CLUSTER.queryRows(
+                        "SELECT state, last_error FROM lockstep.connectors WHERE name = '%s'".formatted(name)));
     }
 
     private void execute(String script) {

@@ -109,7 +109,8 @@ final class ScriptedSource implements AutoCloseable {
             if (writer.getPosition(offsetName) == null) {
                 writer.commitTransaction(offsetName, 0);
             }
-            PartitionCursor cursor = new PartitionCursor(partition, offsetName, writer, groupOffsets, new CompactionCheck(context, writer, () -> 0L), false);
+            PartitionCursor cursor = new PartitionCursor(
+                    partition, offsetName, writer, groupOffsets, new CompactionCheck(context, writer, () -> 0L), false);
             cursor.rewindToLastRecord(0);
             cursors.put(partition, cursor);
         }

@@ -20,11 +20,13 @@ final class TopicMonitorTest extends KafkaFixture {
                 CLUSTER.getAccess(),
                 requireNonNull(CLUSTER.getCatalog().findConnector(name)),
                 new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0));
-        Map<String, Object> settings = KafkaSettings.createClientSettings(context, context.getOption("bootstrap_servers"));
+        Map<String, Object> settings =
+                KafkaSettings.createClientSettings(context, context.getOption("bootstrap_servers"));
         TopicDescription topic;
         try (Admin admin = Admin.create(settings)) {
-            topic = KafkaFutures.awaitResult(requireNonNull(
-                    admin.describeTopics(List.of(FakeBroker.TOPIC)).topicNameValues().get(FakeBroker.TOPIC)));
+            topic = KafkaFutures.awaitResult(requireNonNull(admin.describeTopics(List.of(FakeBroker.TOPIC))
+                    .topicNameValues()
+                    .get(FakeBroker.TOPIC)));
         }
 
         try (TopicMonitor monitor = new TopicMonitor(settings, topic, new AdvertisedHosts(context))) {

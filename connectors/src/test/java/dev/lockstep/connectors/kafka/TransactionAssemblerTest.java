@@ -1,18 +1,18 @@
 package dev.lockstep.connectors.kafka;
 
-import dev.lockstep.connectors.kafka.DebeziumHistory.Variant;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.connectors.kafka.DebeziumHistory.KafkaRecord;
 import dev.lockstep.connectors.kafka.DebeziumHistory.LaterSnapshot;
+import dev.lockstep.connectors.kafka.DebeziumHistory.Variant;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +24,7 @@ final class TransactionAssemblerTest {
     private static final int PLAIN_SEED_COUNT = 8;
     /** Ends a run in which an accepted gap returns. */
     private static final int MAX_GAP_COUNT = 10;
+
     private static final String SNAPSHOT_GAP = "is of a new snapshot";
     private static final String LATE_ROW_GAP = "has got more partitions";
     private static final String LOST_POSITION_GAP = "has lost its position";
@@ -38,7 +39,8 @@ final class TransactionAssemblerTest {
     void appliesOneLogEquallyInAnyInterleaving(int seed) {
         Random random = new Random(seed);
         LaterSnapshot laterSnapshot = LaterSnapshot.values()[seed % LaterSnapshot.values().length];
-        Variant variant = seed < PLAIN_SEED_COUNT ? Variant.NONE : Variant.values()[1 + seed % (Variant.values().length - 1)];
+        Variant variant =
+                seed < PLAIN_SEED_COUNT ? Variant.NONE : Variant.values()[1 + seed % (Variant.values().length - 1)];
         DebeziumHistory history = new DebeziumHistory(random, laterSnapshot, variant);
         for (int index = 0; index < INTERLEAVING_COUNT; index++) {
             // The first run finds the whole log, and the last one commits each change as a part.
@@ -134,7 +136,8 @@ final class TransactionAssemblerTest {
     }
 
     /** Delivers up to batchSize records at a time, confirms and accepts as the manual says, and returns the kinds of the gaps. */
-    private static List<String> readHistory(DebeziumHistory history, ScriptedSource source, Random random, int batchSize) {
+    private static List<String> readHistory(
+            DebeziumHistory history, ScriptedSource source, Random random, int batchSize) {
         int deliveredCount = 0;
         List<String> gaps = new ArrayList<>();
         boolean isConfirmed = false;
@@ -178,7 +181,8 @@ final class TransactionAssemblerTest {
 
     private static int deliverRecords(DebeziumHistory history, ScriptedSource source, int startIndex, int endIndex) {
         int clampedIndex = Math.clamp(endIndex, startIndex, history.records.size());
-        if (clampedIndex > history.addedPartitionIndex && !source.partitions.contains(DebeziumHistory.ADDED_PARTITION)) {
+        if (clampedIndex > history.addedPartitionIndex
+                && !source.partitions.contains(DebeziumHistory.ADDED_PARTITION)) {
             source.addPartition();
         }
         source.addRecords(history.records.subList(startIndex, clampedIndex));

@@ -1,11 +1,8 @@
 package dev.lockstep.connectors.kafka.sink;
 
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
-import java.util.stream.IntStream;
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.connectors.kafka.AdvertisedHosts;
 import dev.lockstep.connectors.kafka.KafkaFutures;
 import dev.lockstep.connectors.runtime.ConnectorException;
@@ -13,9 +10,12 @@ import dev.lockstep.connectors.runtime.IntervalTimer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a connected sink's data topic periodically, since its producer follows a replaced topic, a truncated partition and new brokers silently. */
@@ -76,7 +76,8 @@ public final class TopicMonitor implements AutoCloseable {
         return admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()))
                 .all()
                 .thenApply(latestOffsets -> latestOffsets.entrySet().stream()
-                        .anyMatch(latest -> latest.getValue().offset() < endOffsets[latest.getKey().partition()]));
+                        .anyMatch(latest -> latest.getValue().offset()
+                                < endOffsets[latest.getKey().partition()]));
     }
 
     @Override

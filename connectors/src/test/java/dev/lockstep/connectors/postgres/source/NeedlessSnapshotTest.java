@@ -1,18 +1,16 @@
 package dev.lockstep.connectors.postgres.source;
 
-import static org.junit.jupiter.params.provider.Arguments.arguments;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Upstream statements that lose no change, and so need no snapshot. A snapshot shows as a new slot. */
 final class NeedlessSnapshotTest extends MirrorFixture {
@@ -41,7 +39,8 @@ final class NeedlessSnapshotTest extends MirrorFixture {
     @ParameterizedTest
     @MethodSource("listReloads")
     @KnownBug(id = "R37", failure = SLOT_FAILURE)
-    void followsReloadsOfATableWithoutToastInAPublicationOfAllTables(boolean isConnected, List<String> scripts) throws Exception {
+    void followsReloadsOfATableWithoutToastInAPublicationOfAllTables(boolean isConnected, List<String> scripts)
+            throws Exception {
         assertReloadsKeepTheSlot(KEYED_TABLE, isConnected, scripts);
     }
 
@@ -67,7 +66,8 @@ final class NeedlessSnapshotTest extends MirrorFixture {
         assertScriptsKeepTheSlot(isConnected, List.of(statement));
     }
 
-    private void assertReloadsKeepTheSlot(String definition, boolean isConnected, List<String> scripts) throws SQLException {
+    private void assertReloadsKeepTheSlot(String definition, boolean isConnected, List<String> scripts)
+            throws SQLException {
         createTables(definition, "INSERT INTO $t VALUES (1, 5)", "CREATE PUBLICATION $t FOR ALL TABLES");
         createSource(getOptions());
 

@@ -1,10 +1,9 @@
 package dev.lockstep.connectors.postgres.source;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class NewPartitionTest extends MirrorFixture {
     /** The failed statement has the command id of the CREATE TABLE, and leaves it in the column's catalog row. The source's slot keeps a freeze from clearing its xmax. */
