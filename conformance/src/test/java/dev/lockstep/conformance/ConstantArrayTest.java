@@ -18,6 +18,7 @@ class ConstantArrayTest {
             SELECT id FROM events WHERE ARRAY[at] || '{2024-01-02 19:00}' = ARRAY[at, at]
             SELECT '{t}'::bool[]::text[]::text, '{0.1}'::real[]::float8[]::text, '{1.5, NULL}'::numeric[]::int[]::text, '{}'::date[]::text[]::text
             SELECT '{2024-01-01}'::date[]::timestamp[]::text, '{2024-01-01 23:00Z}'::timestamptz[]::date[]::text
+            WITH v (n) AS (VALUES (3), (1), (2)) SELECT ARRAY(TABLE v)::text, ARRAY(SELECT n FROM v)::text, (SELECT array_agg(n)::text FROM v)
             SELECT ARRAY(SELECT n FROM (VALUES (3), (1), (2)) v (n))::text, ARRAY(SELECT * FROM generate_series(3, 1, -1))::text
             SELECT (array_agg(at))[array_position(array_agg(-id), -1)] = '2024-01-01 10:00Z' FROM events
             SELECT (ARRAY[1] || 2.5)::text, (ARRAY[date '2024-01-01'] || timestamp '2024-01-02 03:00')::text

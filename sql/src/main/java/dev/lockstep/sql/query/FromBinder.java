@@ -80,7 +80,7 @@ final class FromBinder {
         BoundQuery commonTable = table.isQualified() ? null : scope.findCommonTable(table, scope.level());
         if (commonTable != null) {
             scope.context().markShared(commonTable.plan());
-            return createItem(table.name(), commonTable, List.of());
+            return createItem(table.name(), GeneratedRows.restoreOrder(commonTable, scope.context()), List.of());
         }
         String alias = table.name().substring(table.name().indexOf('.') + 1);
         BoundQuery systemView = scope.context().referenceSystemView(table.name());
@@ -98,14 +98,12 @@ final class FromBinder {
         scope.context().markShared(plan);
         List<Integer> primaryKey =
                 relation instanceof CatalogTable base ? base.definition().primaryKey() : List.of();
-        FromItem item = createItem(
-                alias,
-                new BoundQuery(
-                        plan,
-                        relation.columns().stream().map(Column::name).toList(),
-                        Plans.getColumns(plan),
-                        relation instanceof CatalogView view ? view.ordering() : List.of()),
-                primaryKey);
+        BoundQuery query = new BoundQuery(
+                plan,
+                relation.columns().stream().map(Column::name).toList(),
+                Plans.getColumns(plan),
+                relation instanceof CatalogView view ? view.ordering() : List.of());
+        FromItem item = createItem(alias, GeneratedRows.restoreOrder(query, scope.context()), primaryKey);
         scope.context()
                 .findColumnQualifier()
                 .ifPresent(qualifier ->
