@@ -1,5 +1,10 @@
 package dev.lockstep.change;
 
+import java.nio.charset.StandardCharsets;
+import java.math.BigDecimal;
+import dev.lockstep.core.Words;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.DataType;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterables;
@@ -34,10 +39,16 @@ public final class TransactionHashes {
      *
      * @param ignoredColumns the columns whose values do not count
      * @param defaultHashes by column, the {@linkplain ValuePool#hash hashes} of the values that count as omitted in an insert
+     * @param convertedTypes by column, its type in this table, if that is an exact number and another version of the table encodes it differently
      */
-    public record TableIdentity(long hash, Set<Integer> ignoredColumns, SetMultimap<Integer, Long> defaultHashes) {
+    public record TableIdentity(
+            long hash,
+            Set<Integer> ignoredColumns,
+            SetMultimap<Integer, Long> defaultHashes,
+            Map<Integer, DataType> convertedTypes,
+            List<Integer> primaryKey) {
         public TableIdentity(long hash) {
-            this(hash, Set.of(), ImmutableSetMultimap.of());
+            this(hash, Set.of(), ImmutableSetMultimap.of(), Map.of(), List.of());
         }
     }
 
@@ -114,13 +125,28 @@ public final class TransactionHashes {
             long columnHash = Hashing.combine(
                     Hashing.combine(Hashing.SEED, column), shape.getAddColumns().contains(column) ? 1 : 0);
             Set<Long> omittedHashes = isInsert ? table.defaultHashes().get(column) : Set.of();
+            DataType convertedType = table.convertedTypes()
+                    .get(index < keyWidth ? Iterables.get(table.primaryKey(), index, -1) : Integer.valueOf(column));
             for (int row = 0; row < hashes.length; row++) {
-                long valueHash = pool.hash(group.words().getWord(index, row));
-                if (!omittedHashes.contains(valueHash)) {
+                long word = group.words().getWord(index, row);
+                long wordHash = pool.hash(word);
+                if (!omittedHashes.contains(wordHash)) {
+                    long valueHash = convertedType == null || Words.isNullOrError(word)
+                            ? wordHash
+                            : hashNumber(word, convertedType, pool);
                     hashes[row] = Hashing.combine(Hashing.combine(hashes[row], columnHash), valueHash);
                 }
             }
         }
         return hashes;
+    }
+
+    /** Returns a hash that is independent of the number's type and scale. */
+    private static long hashNumber(long word, DataType type, ValuePool pool) {
+        byte[] text = new BigDecimal(String.valueOf(Values.toObject(word, type, pool)))
+                .stripTrailingZeros()
+                .toString()
+                .getBytes(StandardCharsets.US_ASCII);
+        return Hashing.hashBytes(text, 0, text.length);
     }
 }

@@ -167,6 +167,7 @@ public final class Shard implements AutoCloseable {
                 ? UnavailableTables.addNewMirrors(input, getLatestCatalog())
                 : input.segments();
         control.beginStep(input);
+        tables.setChecksDefaults(control.hasRevision(5));
         if (input.catalog() != null) {
             tables.beginCreatedTables(previousCatalog, input.catalog());
         }

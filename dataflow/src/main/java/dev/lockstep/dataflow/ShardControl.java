@@ -215,7 +215,12 @@ public final class ShardControl {
     /** Returns null in a log that precedes revision 5. */
     @Nullable
     FormerTableNames findFormerNames() {
-        return supervisor == null || semantics.hasRevision(5) ? formerNames : null;
+        return hasRevision(5) ? formerNames : null;
+    }
+
+    /** Returns whether the rules that {@code firstRevision} introduced apply to the input. A shard outside a cluster has no earlier log. */
+    boolean hasRevision(int firstRevision) {
+        return supervisor == null || semantics.hasRevision(firstRevision);
     }
 
     ControlState getState() {

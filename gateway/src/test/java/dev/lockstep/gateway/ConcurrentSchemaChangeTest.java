@@ -1,5 +1,7 @@
 package dev.lockstep.gateway;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.lockstep.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.client.Commit;
@@ -176,6 +178,41 @@ class ConcurrentSchemaChangeTest {
                         .set("id", 2)
                         .commit()))
                 .isEqualTo("history_mismatch");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int           | numeric(10,2)
+            numeric(10,2) | numeric(30,12)
+            numeric(10,2) | bigint
+            """)
+    void recognizesAReplayOfANumberWhoseColumnHasAnotherScale(String oldType, String newType) {
+        String conversion = "ALTER TABLE @ ALTER id TYPE %1$s, ALTER fee TYPE %1$s";
+        execute(conversion.formatted(oldType) + ", ADD PRIMARY KEY (id)");
+        UnaryOperator<Transaction> changes = insert ->
+                insert.set("fee", 50).update(client.getTable(name)).set("id", 1).add("fee", 7);
+        Commit original = replayInsert(changes).join();
+        execute(conversion.formatted(newType));
+
+        assertThat(replayInsert(changes).join()).isEqualTo(original);
+        assertThat(getOutcome(replayInsert(insert ->
+                        insert.set("fee", 5).update(client.getTable(name)).set("id", 1).add("fee", 7))))
+                .isEqualTo("outcome_unknown");
+    }
+
+    @Test
+    void storesNoNullForAnAddedNotNullColumnThatAnInsertLacks() {
+        TableDefinition old = client.getTable(name);
+        execute("""
+                ALTER TABLE @ ADD tier int NOT NULL DEFAULT 1;
+                ALTER TABLE @ ALTER tier SET DEFAULT CASE WHEN now() < '2000-01-01' THEN 1 END""");
+
+        try (Producer producer = client.createProducer(name)) {
+            producer.beginTransaction().insert(old).set("id", 1).commit().join();
+        }
+
+        assertThatThrownBy(() -> client.query("SELECT tier FROM " + name).toList())
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_NULL_VIOLATION);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.table;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.ContiguousSet;
 import com.google.common.primitives.Longs;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
@@ -158,6 +160,18 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     final List<Expression> getDefaults() {
         return defaults;
+    }
+
+    /** Returns a view of the defaults in which, as in {@link #fillDefaults}, an expression of {@code now()} yields an error instead of a forbidden NULL. */
+    final List<Expression> getCheckedDefaults() {
+        return Lists.transform(ContiguousSet.closedOpen(0, defaults.size()).asList(), column -> {
+            Expression value = defaults.get(column);
+            return definition.columns().get(column).nullable() || !Expressions.containsNow(value)
+                    ? value
+                    : new Expression.Coalesce(
+                            List.of(value, new Expression.Failure(ErrorCode.NOT_NULL_VIOLATION, value.type())),
+                            value.type());
+        });
     }
 
     /** Returns the words of the initial values of the added columns from {@code firstColumn} on. */

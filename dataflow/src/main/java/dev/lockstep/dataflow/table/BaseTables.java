@@ -100,6 +100,11 @@ public final class BaseTables {
         tables.put(TableDefinition.MISSED_UPDATES.id(), missedUpdates.getTable());
     }
 
+    /** Sets whether NOT NULL applies to the defaults of the added columns that an insert lacks. It does not in a log that precedes revision 5. */
+    public void setChecksDefaults(boolean checksDefaults) {
+        router.setChecksDefaults(checksDefaults);
+    }
+
     /** Opens the tables of one or two catalogs and drops all others. The last catalog with a table sets its retention. */
     public void setCatalogs(List<Catalog> catalogs) {
         Set<Integer> changedIds = new TreeSet<>(catalogs.getFirst().listChangedTableIds(lastCatalogs.getFirst()));

@@ -44,6 +44,7 @@ final class ChangeRouter {
     private ChangeList source = decoded;
 
     private int[][] shardsByGroup = {};
+    private boolean checksDefaults = true;
 
     ChangeRouter(int shardCount, IntFunction<@Nullable BaseTable> tableById, LongSupplier timestamp) {
         this.timestamp = timestamp;
@@ -109,9 +110,16 @@ final class ChangeRouter {
         return transactionStarts;
     }
 
+    void setChecksDefaults(boolean checksDefaults) {
+        this.checksDefaults = checksDefaults;
+    }
+
     private List<Expression> getDefaults(int tableId) {
         BaseTable table = tableById.apply(tableId);
-        return table == null ? List.of() : table.getDefaults();
+        if (table == null) {
+            return List.of();
+        }
+        return checksDefaults ? table.getCheckedDefaults() : table.getDefaults();
     }
 
     private void releaseSegment() {

@@ -1,5 +1,8 @@
 package dev.lockstep.gateway.ingest;
 
+import java.util.HashMap;
+import dev.lockstep.core.TypeKind;
+import dev.lockstep.core.DataType;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableListMultimap;
@@ -146,12 +149,32 @@ public record DroppedTables(
                 .filter(version -> version.getOriginalId() == table.getOriginalId())
                 .toList();
         // The retries of an unchanged table keep their full strictness and speed.
-        return versions.size() == 1
-                ? new TableIdentity(table.getOriginalSchemaHash())
-                : new TableIdentity(
-                        table.getOriginalSchemaHash(),
-                        listDroppedColumns(versions),
-                        hashDefaults(versions, givenColumns));
+        if (versions.size() == 1) {
+            return new TableIdentity(table.getOriginalSchemaHash());
+        }
+        CatalogTable widest = Iterables.getLast(Iterables.filter(versions, version -> version.id() == tableId));
+        return new TableIdentity(
+                table.getOriginalSchemaHash(),
+                listDroppedColumns(versions),
+                hashDefaults(versions, givenColumns),
+                findConvertedTypes(widest, versions),
+                widest.definition().primaryKey());
+    }
+
+    private static Map<Integer, DataType> findConvertedTypes(CatalogTable table, List<CatalogTable> versions) {
+        Map<Integer, DataType> convertedTypes = new HashMap<>();
+        for (CatalogTable version : versions) {
+            for (int index = 0;
+                    index < Math.min(table.columns().size(), version.columns().size());
+                    index++) {
+                DataType type = table.columns().get(index).type();
+                if ((type.isInteger() || type.kind() == TypeKind.NUMERIC)
+                        && !type.removeBounds().equals(version.columns().get(index).type().removeBounds())) {
+                    convertedTypes.put(index, type);
+                }
+            }
+        }
+        return convertedTypes;
     }
 
     private static Set<Integer> listDroppedColumns(List<CatalogTable> versions) {
