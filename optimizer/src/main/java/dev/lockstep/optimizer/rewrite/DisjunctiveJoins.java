@@ -73,7 +73,8 @@ final class DisjunctiveJoins {
         rest.removeIf(disjunction::equals);
         if (Expressions.isFallible(disjunction)) {
             // In this form it is not split again.
-            rest.add(Scalars.createIsTrue(disjunction));
+            rest.add(Scalars.createIsTrue(
+                    Expressions.or(Scalars.mapAll(disjunction.operands(), DisjunctiveJoins::guardDisjunct))));
         }
         List<JoinGraph> branches = new ArrayList<>();
         for (int index = 0; index < disjuncts.size() && leaf.kind() != JoinKind.ANTI; index++) {
@@ -102,6 +103,13 @@ final class DisjunctiveJoins {
             branches.add(unmatched);
         }
         return branches;
+    }
+
+    /** As in a filter, a conjunct that is NULL hides the errors of the others, so that a pair fails only by a disjunct whose keys match. */
+    private static Expression guardDisjunct(Expression disjunct) {
+        return Expressions.isFallible(disjunct)
+                ? Expressions.rejectNullConjuncts(Expressions.and(Conjuncts.split(disjunct)))
+                : disjunct;
     }
 
     private static Expression removeFallibleConjuncts(Expression disjunct) {
