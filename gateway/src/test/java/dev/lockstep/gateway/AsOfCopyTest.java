@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,6 +91,32 @@ class AsOfCopyTest {
                         () -> execute(
                                 "BEGIN; TABLE @_plain AS OF #; INSERT INTO @_archive (amount) TABLE @_plain; DELETE FROM @_new; COMMIT"))
                 .hasMessageContaining("was replaced");
+    }
+
+    /** In the catalog, a rewrite by release 0.2.0 is a drop and a creation. */
+    @Test
+    void guardsATableThatMayHaveReplacedTheSourceWithoutARecord() {
+        createTables(true);
+        execute("CREATE TABLE @_new AS TABLE @; DROP TABLE @ CASCADE; INSERT INTO @_new VALUES (2, 20)");
+        String copy = "BEGIN; TABLE @ AS OF #; INSERT INTO @_archive TABLE @; %s; COMMIT";
+
+        for (String removal : List.of("DELETE FROM @_new", "DROP TABLE @_new")) {
+            assertThatThrownBy(() -> execute(copy.formatted(removal))).hasMessageContaining("was replaced");
+        }
+        execute(copy.formatted("DELETE FROM @_archive WHERE id = 2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO @ VALUES (2, 20)", "ALTER TABLE @ ADD note text"})
+    void namesTheRemedyOfAConflictThatNoRetryEnds(String change) {
+        createTables(true);
+        execute(change);
+        String script =
+                "CREATE TABLE @_first AS TABLE @_archive AS OF #; CREATE TABLE @_second AS TABLE @ %s; DROP TABLE @, @_archive CASCADE";
+
+        assertThatThrownBy(() -> execute(script.formatted("")))
+                .hasMessageContaining("add AS OF to each query that it copies");
+        execute(script.formatted("AS OF #"));
     }
 
     @ParameterizedTest

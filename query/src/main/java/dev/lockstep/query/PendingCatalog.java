@@ -213,7 +213,7 @@ final class PendingCatalog {
         }
         replacedTables = listReplacedTables();
         for (CatalogTable table : replacedTables) {
-            bindings.checkNoSuccessor(table);
+            bindings.checkNoSuccessor(table, snapshot, base);
             if (bindings.getCopiedTableIds().contains(table.id())) {
                 recordCopy(table.id(), snapshot);
             }

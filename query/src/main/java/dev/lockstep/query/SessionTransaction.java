@@ -51,6 +51,9 @@ final class SessionTransaction implements WriteContext {
     private long writeCount;
     private boolean hasQuery;
 
+    /** Whether a query has read a table or a materialized view, also with AS OF. */
+    private boolean hasReadRows;
+
     /** The newest timestamp at which a write has read rows. */
     private long writeSnapshotTimestamp;
 
@@ -328,32 +331,25 @@ final class SessionTransaction implements WriteContext {
         if (isCopied(table)) {
             bindings.addRemoval(table.id());
             writes.resolveStatements();
-            lockCopiedRows();
-        } else if (getCommittedTargets().findRelation(table.id()) instanceof CatalogTable stored) {
-            bindings.checkNoSuccessor(stored);
+            lockChangedRows();
+        } else if (snapshot != null && getCommittedTargets().findRelation(table.id()) instanceof CatalogTable stored) {
+            bindings.checkNoSuccessor(stored, snapshot, getCommittedTargets());
         }
     }
 
     /** Notes a query that reads rows at the snapshot. */
     void addQuery() {
+        hasReadRows = true;
         if (findReadSnapshot() != null) {
             lockChangedRows();
         }
     }
 
-    /** No retry helps a copy that has taken an AS OF from an earlier query, so its conflict names the remedy. */
-    private void lockCopiedRows() {
-        try {
-            lockChangedRows();
-        } catch (LockstepException conflict) {
-            if (findReadSnapshot() != null) {
-                throw conflict;
-            }
-            throw new LockstepException(
-                    conflict.getCode(),
-                    "could not serialize access: the statement may destroy rows that are newer than the transaction's AS OF, at which it has copied them; to allow that, add AS OF to the copying query",
-                    conflict);
-        }
+    /** Returns whether a copy has taken its AS OF from an earlier query, so that a retry would meet the same newer rows. */
+    boolean hasCopyAtInheritedAsOf() {
+        return snapshot != null
+                && snapshot.isAsOf()
+                && !bindings.getCopiedTableIds().isEmpty();
     }
 
     private void lockChangedRows() {
@@ -430,7 +426,7 @@ final class SessionTransaction implements WriteContext {
     /** Commits the DDL and the writes atomically. Returns the writes' timestamp, if there are any. */
     OptionalLong commit() {
         boolean hasWrites = !writes.getWrittenTableIds().isEmpty();
-        if (hasWrites && snapshot != null && settings.requiresConflictDetection()) {
+        if (hasWrites && hasReadRows && settings.requiresConflictDetection()) {
             throw new LockstepException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a transaction that both reads and writes is supported only at isolation level READ COMMITTED, because the commit does not check what its queries have read");

@@ -367,7 +367,17 @@ public final class SqlSession {
     /** Like {@link #abort()}, and returns the error of an earlier write whose outcome was open, or else {@code failure}. */
     public RuntimeException abort(RuntimeException failure) {
         boolean hasEffect = hasChangedSnapshots;
+        boolean hasInheritedCopy = transaction != null && transaction.hasCopyAtInheritedAsOf();
         RuntimeException reported = abortAfterWrites(failure);
+        if (hasInheritedCopy
+                && reported instanceof LockstepException conflict
+                && conflict.getCode() == ErrorCode.SERIALIZATION_FAILURE) {
+            reported = new LockstepException(
+                    conflict.getCode(),
+                    conflict.getMessage()
+                            + ". If it may destroy rows that are newer than its AS OF, add AS OF to each query that it copies",
+                    conflict);
+        }
         return hasEffect
                 ? CommitFailures.createPartialFailure(
                         "the transaction has created or dropped a snapshot", LockstepException.from(reported))

@@ -93,19 +93,31 @@ final class TransactionBindings {
         writtenColumns.keySet().forEach(table -> checkUnchanged(table, committed));
     }
 
-    /** Throws a conflict if {@code destroyed}, whose rows the transaction destroys, has replaced a copied table, so that their rows cannot be compared. */
-    void checkNoSuccessor(CatalogTable destroyed) {
+    /**
+     * Throws a conflict if {@code destroyed}, a table of {@code committed} whose rows the transaction destroys, may have replaced a table that was
+     * copied at {@code source}, so that their rows cannot be compared.
+     */
+    void checkNoSuccessor(CatalogTable destroyed, Snapshot source, Catalog committed) {
         if (copiedTables.containsKey(destroyed.id())) {
             return;
         }
+        // A rewrite by release 0.2.0 has not recorded its original, and a named snapshot can precede it.
+        boolean isNewerThanSource = source.stored() != null && !hasVersionOf(destroyed, source.catalog());
         for (CatalogTable copied : copiedTables.values()) {
-            if (copied.name().equals(destroyed.name()) || copied.getOriginalId() == destroyed.getOriginalId()) {
+            if (copied.name().equals(destroyed.name())
+                    || copied.getOriginalId() == destroyed.getOriginalId()
+                    || (isNewerThanSource && !hasVersionOf(copied, committed))) {
                 throw WriteFailure.forConflict(
                                 "table \"%s\" was replaced after the timestamp at which the transaction has copied it"
                                         .formatted(copied.name()))
                         .toException();
             }
         }
+    }
+
+    /** Returns whether {@code catalog} has {@code table}, or one that recorded rewrites connect with it. */
+    private static boolean hasVersionOf(CatalogTable table, Catalog catalog) {
+        return catalog.getTables().stream().anyMatch(other -> other.getOriginalId() == table.getOriginalId());
     }
 
     /** Throws a conflict unless {@code committed} has the columns and defaults of {@code table}, apart from those that a prepared plan has reserved. */

@@ -53,6 +53,16 @@ final class SqlSessionTest {
     }
 
     @Test
+    void writesConstantsUnderAnIsolationLevelThatDetectsConflicts() {
+        run("CREATE VIEW opening AS SELECT 7 AS id; CREATE TABLE ids (id integer)");
+
+        run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO ids TABLE opening; COMMIT");
+        run("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO ids SELECT generate_series(8, 9); COMMIT");
+
+        assertThat(run("SELECT sum(id) FROM ids")).containsExactly("24");
+    }
+
+    @Test
     void keepsACancellationThatArrivesBetweenTheStatementsOfAScript() {
         for (String rest : List.of("", "; DELETE FROM accounts")) {
             assertThatThrownBy(() -> session.executeScript(
