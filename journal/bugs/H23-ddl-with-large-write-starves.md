@@ -19,3 +19,6 @@ Still open: a table without a primary key has no undo log by row, and a shard li
 **Cost.** One more read in each repeated pause.
 
 **Test.** `PendingCatalogTest.keepsASlowCheckOfWritesWhoseTablesHaveNotChanged` and `keepsASlowCheckOfWritesWhileOtherKeysOfItsTableChange`; `keepsASlowCheckOfWritesWhileOtherRowsOfAKeylessTableChange` and `keepsASlowCheckOfWritesWhileManyOtherKeysChange` are expected failures.
+
+**Why the rest stays open.** Listing more changed keys, or a keyless table's changed chunks, moves the bound only to what the gateway can read in one pause. A migration's usual write, an `UPDATE` of all rows,
+conflicts with each concurrent change anyway. Both need writers that wait for a lock on the table, or DDL that the workers can abort. The sequencers do not know an entry's tables, so their pause holds all input or none.

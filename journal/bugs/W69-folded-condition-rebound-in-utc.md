@@ -20,3 +20,11 @@ bindings compete by their traces, so a view whose plan this release corrects, an
 **No complete fix is possible.** Take `rate::real = ANY (ARRAY[0.3, CASE WHEN timestamptz '2026-01-04 23:00+00' >= '2026-01-05' THEN 0.1 ELSE 0.10000000149011612 END])`. Build 5d6bf181 rounds both
 branches to one `real` (W64), and its `EXPLAIN` is identical in UTC and in `Europe/Rome`, whereas PostgreSQL selects a rate of 0.1 only in UTC. The same text and plan thus need different rows, and only a refusal is never wrong.
 Where the old plans do differ, the old binder could tell the zones apart; shipping it for that was not tried.
+
+**No sound fix is left to try.** The view gives no wrong row, and what remains is a refusal that names its remedy. Three ways to narrow it were weighed, from the code:
+
+| Option | Why not |
+|---|---|
+| Ship the binder of 5d6bf181 | It is a second SQL front end, and cannot decide the example above |
+| Choose the zone whose plan is nearest to the stored one, as by the columns that it reads | A correction changes those too, so a wrong zone can be nearest, which is this bug again |
+| Choose the zone whose result equals the stored rows | The plan is corrected because those rows may be wrong, and equal rows today do not imply equal rows later |

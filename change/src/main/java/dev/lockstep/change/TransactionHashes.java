@@ -1,10 +1,5 @@
 package dev.lockstep.change;
 
-import java.nio.charset.StandardCharsets;
-import java.math.BigDecimal;
-import dev.lockstep.core.Words;
-import dev.lockstep.core.Values;
-import dev.lockstep.core.DataType;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterables;
@@ -12,8 +7,13 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.Words;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

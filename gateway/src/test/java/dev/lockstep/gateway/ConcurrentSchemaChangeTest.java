@@ -1,13 +1,13 @@
 package dev.lockstep.gateway;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.lockstep.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.Commit;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Producer;
 import dev.lockstep.client.Transaction;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.query.SqlSession;
@@ -195,8 +195,10 @@ class ConcurrentSchemaChangeTest {
         execute(conversion.formatted(newType));
 
         assertThat(replayInsert(changes).join()).isEqualTo(original);
-        assertThat(getOutcome(replayInsert(insert ->
-                        insert.set("fee", 5).update(client.getTable(name)).set("id", 1).add("fee", 7))))
+        assertThat(getOutcome(replayInsert(insert -> insert.set("fee", 5)
+                        .update(client.getTable(name))
+                        .set("id", 1)
+                        .add("fee", 7))))
                 .isEqualTo("outcome_unknown");
     }
 

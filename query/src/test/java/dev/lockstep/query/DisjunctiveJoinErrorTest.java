@@ -18,9 +18,8 @@ final class DisjunctiveJoinErrorTest {
     @ParameterizedTest
     @CsvSource({"JOIN, 0", "LEFT JOIN, 1"})
     void hidesTheErrorOfAnAlternativeWhoseKeyIsNull(String join, String expectedCount) {
-        String query =
-                "SELECT count(*) FROM x %s y ON (y.a = x.a AND 10 / y.d > 10) OR (y.b = x.b AND y.d / x.d > 0)"
-                        .formatted(join);
+        String query = "SELECT count(*) FROM x %s y ON (y.a = x.a AND 10 / y.d > 10) OR (y.b = x.b AND y.d / x.d > 0)"
+                .formatted(join);
         runScript(session, """
                 CREATE TABLE x (a integer, b integer, d integer);
                 CREATE TABLE y (a integer, b integer, d integer);

@@ -1,7 +1,7 @@
 package dev.lockstep.dataflow.table;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;

@@ -1,8 +1,5 @@
 package dev.lockstep.gateway.ingest;
 
-import java.util.HashMap;
-import dev.lockstep.core.TypeKind;
-import dev.lockstep.core.DataType;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableListMultimap;
@@ -11,6 +8,8 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import dev.lockstep.change.TransactionHashes.TableIdentity;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
@@ -23,6 +22,7 @@ import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.sequencer.RemovedTables;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -169,7 +169,8 @@ public record DroppedTables(
                     index++) {
                 DataType type = table.columns().get(index).type();
                 if ((type.isInteger() || type.kind() == TypeKind.NUMERIC)
-                        && !type.removeBounds().equals(version.columns().get(index).type().removeBounds())) {
+                        && !type.removeBounds()
+                                .equals(version.columns().get(index).type().removeBounds())) {
                     convertedTypes.put(index, type);
                 }
             }
