@@ -84,6 +84,9 @@ class DefinitionTest {
     @ValueSource(
             strings = {
                 "SELECT at FROM t UNION ALL SELECT '2027-01-04'",
+                "SELECT note FROM t WHERE at >= $$2027-01-04$$",
+                "SELECT note FROM t WHERE at >= ANY ('{2027-01-04}') AND note = ANY ('{2027-01-04}')",
+                "SELECT note FROM t WHERE at >= ALL ('{2027-01-04}'::timestamptz[]) AND note = ANY ('{2027-01-04}'::text[])",
                 "SELECT at >= '2027-01-04', count(*) FROM t WHERE note = '2027-01-04' GROUP BY at >= '2027-01-04'",
                 "SELECT note FROM t WHERE at = ANY ('{2027-01-04 00:30, NULL}'::timestamptz[]) AND note = ANY ('{2027-01-04}')"
             })

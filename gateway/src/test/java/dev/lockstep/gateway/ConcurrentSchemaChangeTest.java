@@ -166,6 +166,25 @@ class ConcurrentSchemaChangeTest {
     }
 
     @Test
+    void refusesNoReplayOfAProducerThatHasOutlivedADefault() {
+        TableDefinition old = client.getTable(name);
+        execute("ALTER TABLE @ ALTER fee SET DEFAULT 2");
+        try (Producer producer = client.createProducer(name)) {
+            producer.beginTransaction()
+                    .insert(old)
+                    .set("id", 1)
+                    .insert(old)
+                    .set("fee", 5)
+                    .commit()
+                    .join();
+        }
+
+        assertThat(getOutcome(replayInsert(
+                        insert -> insert.insert(client.getTable(name)).set("fee", 5))))
+                .isEqualTo("outcome_unknown");
+    }
+
+    @Test
     void checksTheDeferredDefaultOfEachInsertOfASegment() {
         TableDefinition old = client.getTable(name);
         execute("ALTER TABLE @ ALTER booked_at SET DEFAULT date_trunc('day', now())");

@@ -289,6 +289,9 @@ class DroppedRelationReadTest {
     @ValueSource(
             strings = {
                 "SELECT id, payee FROM @ ORDER BY rate, id LIMIT 1",
+                "SELECT id, payee FROM @ WHERE payee NOT IN (SELECT payee FROM @ WHERE payee < 'z')",
+                "SELECT id, payee FROM @ WHERE payee >= ALL (SELECT payee FROM @)",
+                "SELECT id, payee FROM @, (SELECT * FROM (VALUES ('zoe'), ('bo')) v (name) LIMIT 2) v WHERE payee = name",
                 "SELECT payee, sum(rate) FROM @ GROUP BY 1 ORDER BY 2, 1 DESC LIMIT 1",
                 "SELECT id, payee FROM (SELECT *, rank() OVER (ORDER BY payee DESC) FROM @) ranked WHERE rank = 1"
             })

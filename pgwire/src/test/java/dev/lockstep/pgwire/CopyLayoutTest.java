@@ -36,6 +36,9 @@ final class CopyLayoutTest {
             a int, b int, c int    @ CSV HEADER               @ ,a,b,c/0,47,25,/               @ the header has the 4 fields
             a int, b text, c text  @ CSV HEADER               @ n,a,b,c/0,47,"x,y",/           @ the header has the 4 fields
             a text, b text         @ CSV                      @ ann,sales;billing,1/bob,x;y,2/ @ divided by ',' or by ';'
+            a text, b text         @ (FORMAT text)            @ ann,sales;billing,1/bob,x;y,2/ @ divided by ',' or by ';'
+            a text, b text         @ CSV                      @ ann|sales;billing|1/bob|x;y|2/ @ divided by '|' or by ';'
+            a text, b text         @ (FORMAT text)            @ Smith, J;rent/Li;pay/          @ [Li|pay, Smith, J|rent]
             a text, b text         @ CSV HEADER               @ x;y/Smith, J;rent/Li;pay/      @ [Li|pay, Smith, J|rent]
             a int, b int           @ CSV HEADER               @ a,b,note/1,2,/                 @ [1|2]
             name text, value text  @ CSV HEADER               @ settings,/Name,Value/a,b/      @ [Name|Value, a|b]

@@ -51,9 +51,11 @@ final class NotNullChecks {
             if (base.findRelation(id) instanceof CatalogTable before
                     && next.findRelation(id) instanceof CatalogTable after) {
                 for (int index : after.definition().listVisibleColumns()) {
+                    // A column that a rewrite of a new table has added has no initial value, and no rows.
                     boolean mayBeNull = index < before.columns().size()
                             ? before.columns().get(index).nullable()
-                            : CatalogTable.isNull(after.getInitialValue(index));
+                            : index >= after.getOriginalColumnCount()
+                                    && CatalogTable.isNull(after.getInitialValue(index));
                     // The statement that checks a written table also finds the duplicates of a new key.
                     boolean isNewKey = !before.definition().hasPrimaryKey()
                             && after.definition().primaryKey().contains(index);

@@ -79,6 +79,8 @@ final class PendingCatalog {
     /** The snapshot at which the outcomes of the transaction's writes were last checked. */
     private @Nullable Snapshot checkedSnapshot;
 
+    private record CommittedCatalog(Catalog catalog, long timestamp) {}
+
     PendingCatalog(Backend backend, Waiter waiter) {
         this.backend = backend;
         this.waiter = waiter;
@@ -262,10 +264,13 @@ final class PendingCatalog {
         }
     }
 
-    /** Commits DDL without writes, and waits until it is active. */
-    void commit() {
+    /** Commits DDL without writes, waits until it is active, and returns the timestamp of the commit. */
+    long commit() {
         try {
-            awaitDefinitions(commitWithRetries(false, this::commitDefinitions));
+            CommittedCatalog committed =
+                    commitWithRetries(false, next -> new CommittedCatalog(next, commitDefinitions(next)));
+            awaitDefinitions(committed.catalog);
+            return committed.timestamp;
         } catch (LockstepException failure) {
             // The failure of a lone statement's backfill or move is that statement's outcome.
             throw statements.size() == 1 && BUILD_FAILURES.contains(failure.getCode())
@@ -329,14 +334,11 @@ final class PendingCatalog {
         return timestamp;
     }
 
-    private Catalog commitDefinitions(Catalog next) {
+    private long commitDefinitions(Catalog next) {
         awaitLongBackfill(next);
-        if (notNullChecks.listColumns(base, next).isEmpty()) {
-            waiter.awaitCommit(backend.commitCatalog(new CatalogCommit(next)));
-        } else {
-            commitDuringPause(next, false, (_, commit) -> backend.commitCatalog(commit));
-        }
-        return next;
+        return notNullChecks.listColumns(base, next).isEmpty()
+                ? waiter.awaitCommit(backend.commitCatalog(new CatalogCommit(next)))
+                : commitDuringPause(next, false, (_, commit) -> backend.commitCatalog(commit));
     }
 
     /** Returns the next version with its plan, once the workers have prepared that if they must. */

@@ -23,7 +23,9 @@ import dev.lockstep.state.StateStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -258,19 +260,28 @@ final class SessionBinder {
         lastAccessCheck = () -> {
             Catalog newest = backend.getCachedCatalog();
             CatalogUser user = getUser(newest);
-            for (Grant grant : grants) {
-                boolean isDropped =
-                        grant.relationId() != Grant.ALL_RELATIONS && newest.findRelation(grant.relationId()) == null;
-                CatalogTable successor = isDropped ? findRewrittenTable(catalog, newest, grant.relationId()) : null;
-                if (successor != null) {
-                    newest.checkGrant(user, new Grant(grant.privilege(), successor.id()));
-                } else if (isDropped) {
-                    checkDroppedGrant(catalog, user, grant);
-                } else {
-                    newest.checkGrant(user, grant);
-                }
-            }
+            grants.forEach(grant -> checkGrant(grant, catalog, newest, user));
         };
+    }
+
+    /** Returns a thread-safe check that the user holds, in a later catalog, the keys of {@code bindingCatalogs}, whose values have their relations. */
+    Consumer<Catalog> createGrantCheck(Map<Grant, Catalog> bindingCatalogs) {
+        return newest -> bindingCatalogs.forEach(
+                (grant, catalog) -> checkGrant(grant, catalog, newest, getUserIgnoringPassword(newest)));
+    }
+
+    /** Throws unless {@code user} of {@code newest} holds a grant on a relation of {@code catalog}, which may have been rewritten or dropped since. */
+    private static void checkGrant(Grant grant, Catalog catalog, Catalog newest, CatalogUser user) {
+        boolean isDropped =
+                grant.relationId() != Grant.ALL_RELATIONS && newest.findRelation(grant.relationId()) == null;
+        CatalogTable successor = isDropped ? findRewrittenTable(catalog, newest, grant.relationId()) : null;
+        if (successor != null) {
+            newest.checkGrant(user, new Grant(grant.privilege(), successor.id()));
+        } else if (isDropped) {
+            checkDroppedGrant(catalog, user, grant);
+        } else {
+            newest.checkGrant(user, grant);
+        }
     }
 
     /** Returns the table of {@code newest} that has taken over the grants of one in {@code catalog} through rewrites. */
@@ -286,7 +297,7 @@ final class SessionBinder {
     }
 
     /** A dropped relation has no grants. Those of {@code catalog}, which has it, apply until any of the user's is revoked. */
-    private void checkDroppedGrant(Catalog catalog, CatalogUser newestUser, Grant grant) {
+    private static void checkDroppedGrant(Catalog catalog, CatalogUser newestUser, Grant grant) {
         CatalogUser earlierUser = catalog.findUser(newestUser.name());
         catalog.checkGrant(
                 earlierUser != null
@@ -295,6 +306,15 @@ final class SessionBinder {
                         ? earlierUser
                         : newestUser,
                 grant);
+    }
+
+    /** Returns a catalog that is as fresh as a read with {@code options} must be. With a freshness bound, that needs no sequencer. */
+    Catalog fetchCatalog(ReadOptions options, long seenTimestamp) {
+        if (options.maxStalenessMillis() == null) {
+            return waiter.await(backend.fetchCatalog(seenTimestamp));
+        }
+        waiter.await(backend.acquireSnapshot(options));
+        return backend.getCachedCatalog();
     }
 
     /** Sets the min_timestamp of the current request, if that has one beside the session's. */

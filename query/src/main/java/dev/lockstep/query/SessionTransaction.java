@@ -12,6 +12,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.budget.QueryMemory;
@@ -24,10 +25,13 @@ import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,10 @@ final class SessionTransaction implements WriteContext {
     private final PendingWrites writes;
     private final SessionSettings settings;
     private final Set<Grant> writeGrants = new HashSet<>();
+
+    /** By each grant on a committed relation that a copy has read, a catalog with that relation. */
+    private final Map<Grant, Catalog> sourceGrants = new HashMap<>(0);
+
     private final TransactionBindings bindings = new TransactionBindings();
     private final List<HeldCursor> heldCursors = new ArrayList<>(0);
     private @Nullable PendingCatalog pendingCatalog;
@@ -117,7 +125,7 @@ final class SessionTransaction implements WriteContext {
         binder.authorizeWriter(writer);
         writer.requireGrants(writeGrants);
         if (findPendingCatalog() == null) {
-            writer.requireCatalog(bindings.createCommitCheck());
+            writer.requireCatalog(bindings.createCommitCheck().andThen(createSourceGrantCheck()));
         }
     }
 
@@ -313,6 +321,11 @@ final class SessionTransaction implements WriteContext {
 
     /** Notes a query at the snapshot whose result the transaction stores. With an AS OF of its own, the client has chosen to omit later writes. */
     void addCopySource(Statement.Select query) {
+        for (Grant grant : binder.getLastGrants()) {
+            if (grant.privilege() == Privilege.READ && !isUncommitted(grant.relationId())) {
+                sourceGrants.putIfAbsent(grant, binder.getLastCatalog());
+            }
+        }
         if (snapshot != null && query.asOfTimestamp() == null) {
             bindings.addCopy(snapshot.catalog(), LogicalPlans.getScannedRelationIds(query.plan()));
         }
@@ -394,6 +407,7 @@ final class SessionTransaction implements WriteContext {
         if (savepoint.writeCount() != writeCount) {
             writes.clear();
             writeGrants.clear();
+            sourceGrants.clear();
             bindings.clear();
             if (pendingCatalog != null) {
                 pendingCatalog.forgetWrites();
@@ -423,7 +437,7 @@ final class SessionTransaction implements WriteContext {
         return findPendingCatalog() != null || !writes.getWrittenTableIds().isEmpty();
     }
 
-    /** Commits the DDL and the writes atomically. Returns the writes' timestamp, if there are any. */
+    /** Commits the DDL and the writes atomically. Returns their timestamp, if there are any. */
     OptionalLong commit() {
         boolean hasWrites = !writes.getWrittenTableIds().isEmpty();
         if (hasWrites && hasReadRows && settings.requiresConflictDetection()) {
@@ -446,7 +460,7 @@ final class SessionTransaction implements WriteContext {
                         },
                         findReadSnapshot()));
             }
-            pendingCatalog.commit();
+            return OptionalLong.of(pendingCatalog.commit());
         }
         return hasWrites ? OptionalLong.of(writes.commit()) : OptionalLong.empty();
     }
@@ -459,18 +473,36 @@ final class SessionTransaction implements WriteContext {
                 committed.checkGrant(user, grant);
             }
         }
+        createSourceGrantCheck().accept(committed);
+    }
+
+    /** Unlike a written table, a copied one may be rewritten or dropped before the commit. */
+    private Consumer<Catalog> createSourceGrantCheck() {
+        return binder.createGrantCheck(Map.copyOf(sourceGrants));
     }
 
     private void checkReadable(LogicalPlan plan, Catalog committedCatalog, Set<Integer> visitedIds) {
         for (int relationId : LogicalPlans.getScannedRelationIds(plan)) {
             checkCommitted(relationId);
-            if (writes.getWrittenTableIds().contains(relationId)) {
+            if (writes.getWrittenTableIds().contains(relationId) || hasWrittenSuccessor(committedCatalog, relationId)) {
                 throw createUncommittedError(committedCatalog, relationId);
             }
             if (visitedIds.add(relationId) && committedCatalog.findRelation(relationId) instanceof CatalogView view) {
                 checkReadable(view.plan(), committedCatalog, visitedIds);
             }
         }
+    }
+
+    /** Returns whether the transaction has written a table that has replaced a table of its snapshot. An AS OF means the replaced one. */
+    private boolean hasWrittenSuccessor(Catalog readCatalog, int relationId) {
+        Catalog newest = backend.getCachedCatalog();
+        return findReadSnapshot() != null
+                && findPendingCatalog() == null
+                && newest.getVersion() != readCatalog.getVersion()
+                && readCatalog.findRelation(relationId) instanceof CatalogTable read
+                && writes.getWrittenTableIds().stream()
+                        .anyMatch(id -> newest.findRelation(id) instanceof CatalogTable written
+                                && TransactionBindings.isSuccessor(written, read));
     }
 
     void checkWritable() {

@@ -72,7 +72,11 @@ record SnapshotBinder(
             return statement;
         }
         if (!needsSnapshot(query, binder)) {
-            return options.maxStalenessMillis() == null ? rebindWithoutSnapshot(statement) : statement;
+            return rebindWithoutSnapshot(statement, options);
+        }
+        if (transaction.findReadSnapshot() != null && transaction.findPendingCatalog() == null) {
+            // The snapshot's definitions may lead to other tables than those that the transaction has written.
+            transaction.checkReadable(query.plan(), binder.getLastCatalog());
         }
         long boundVersion = binder.getLastCatalogVersion();
         PendingCatalog pendingCatalog = transaction.findPendingCatalog();
@@ -118,10 +122,10 @@ record SnapshotBinder(
     }
 
     /**
-     * Binds against a fresh catalog a read that names relations but takes no snapshot: SUBSCRIBE, EXPLAIN, or a strict query
-     * of system catalogs.
+     * Binds a read that names relations but takes no snapshot, against a catalog that is as fresh as {@code options} require: SUBSCRIBE,
+     * EXPLAIN, or a query of system catalogs.
      */
-    Statement rebindWithoutSnapshot(Statement statement) {
+    Statement rebindWithoutSnapshot(Statement statement, ReadOptions options) {
         if (!binder.lastStatementNamesRelations()) {
             return statement;
         }
@@ -134,7 +138,7 @@ record SnapshotBinder(
             }
             return statement;
         }
-        return waiter.await(backend.fetchCatalog(binder.findSeenTimestamp(parsed, values)))
+        return binder.fetchCatalog(options, binder.findSeenTimestamp(parsed, values))
                                 .getVersion()
                         == binder.getLastCatalogVersion()
                 ? statement

@@ -158,7 +158,7 @@ public final class SqlSession {
         return settings;
     }
 
-    /** Returns the timestamp of the last transaction with writes, or 0. */
+    /** Returns the timestamp of the last transaction with writes or DDL, or 0. */
     public long getLastCommitTimestamp() {
         return lastCommitTimestamp;
     }
@@ -208,8 +208,14 @@ public final class SqlSession {
             StatementDescription description = describeStatement(parsed, declaredTypes);
             // The client converts its parameters and results by these types, which another gateway may have changed.
             if (description.readsRelations()
-                    && readsNewestCatalog(parsed)
-                    && waiter.await(backend.fetchCatalog()).getVersion() != cachedVersion) {
+                    && takesNewSnapshot(parsed)
+                    && binder.fetchCatalog(
+                                            parsed.isQuery()
+                                                    ? settings.getReadOptions(seenTimestamp)
+                                                    : ReadOptions.STRICT,
+                                            0)
+                                    .getVersion()
+                            != cachedVersion) {
                 description = describeStatement(parsed, declaredTypes);
             }
             return new PreparedStatement(
@@ -218,10 +224,9 @@ public final class SqlSession {
         return isPlainRollback(parsed) ? runWithoutTimeout(describer) : runPreparation(describer);
     }
 
-    /** Returns whether an execution of the statement would take a new strict snapshot. */
-    private boolean readsNewestCatalog(ParsedStatement parsed) {
-        return settings.readsStrictly()
-                && !(parsed.syntax() instanceof StatementSyntax.SchemaChange)
+    /** Returns whether an execution of the statement would choose a new timestamp. */
+    private boolean takesNewSnapshot(ParsedStatement parsed) {
+        return !(parsed.syntax() instanceof StatementSyntax.SchemaChange)
                 && openTransaction().findSnapshot() == null
                 && binder.findAsOfTimestamp(parsed, List.of()) == null;
     }
@@ -496,7 +501,7 @@ public final class SqlSession {
                 parameterCheck.accept(binder.getLastCatalog(), binder.getLastTargetCatalog());
             }
         } else if (!parsed.isWrite() && !(statement instanceof Statement.ChangeCatalog)) {
-            statement = snapshotBinder.rebindWithoutSnapshot(statement);
+            statement = snapshotBinder.rebindWithoutSnapshot(statement, ReadOptions.STRICT);
         }
         if (parsed.isWrite()
                 || statement instanceof Statement.ChangeCatalog

@@ -104,15 +104,18 @@ final class TransactionBindings {
         // A rewrite by release 0.2.0 has not recorded its original, and a named snapshot can precede it.
         boolean isNewerThanSource = source.stored() != null && !hasVersionOf(destroyed, source.catalog());
         for (CatalogTable copied : copiedTables.values()) {
-            if (copied.name().equals(destroyed.name())
-                    || copied.getOriginalId() == destroyed.getOriginalId()
-                    || (isNewerThanSource && !hasVersionOf(copied, committed))) {
+            if (isSuccessor(destroyed, copied) || (isNewerThanSource && !hasVersionOf(copied, committed))) {
                 throw WriteFailure.forConflict(
                                 "table \"%s\" was replaced after the timestamp at which the transaction has copied it"
                                         .formatted(copied.name()))
                         .toException();
             }
         }
+    }
+
+    /** Returns whether {@code table} has the name of {@code earlier}, or is a recorded rewrite of it. */
+    static boolean isSuccessor(CatalogTable table, CatalogTable earlier) {
+        return table.name().equals(earlier.name()) || table.getOriginalId() == earlier.getOriginalId();
     }
 
     /** Returns whether {@code catalog} has {@code table}, or one that recorded rewrites connect with it. */

@@ -77,6 +77,40 @@ final class BindingConflictTest {
                 .containsExactly("0", "30");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE t ALTER amount TYPE numeric(18,2)                          | t       | SELECT sum(amount) FROM t
+            ALTER TABLE t ALTER amount TYPE numeric(18,2); ALTER TABLE t RENAME TO u | u     | SELECT sum(amount) FROM t
+            ALTER TABLE t RENAME TO old; CREATE TABLE t (id int)                   | t       | SELECT sum(amount) FROM t
+            CREATE OR REPLACE VIEW amounts AS SELECT amount FROM archive           | archive | TABLE amounts
+            """)
+    void refusesAQueryThatWouldMissAnOwnWriteAfterConcurrentDdl(String migration, String target, String query) {
+        runScript(other, "CREATE VIEW amounts AS SELECT 1 AS amount");
+        runScript(block, "BEGIN; SELECT count(*) FROM archive");
+        runScript(other, migration);
+        runScript(block, "INSERT INTO %s (id) VALUES (3)".formatted(target));
+
+        assertThat(findOutcome(block, query)).isEqualTo("0A000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE t ALTER amount TYPE text                           | ok
+            DROP TABLE t                                                   | ok
+            ALTER TABLE t ALTER amount TYPE text; REVOKE READ ON t FROM clerk | 42501
+            REVOKE READ ON t FROM clerk; DROP TABLE t                      | 42501
+            """)
+    void checksTheGrantOnACopiedTableThatIsGone(String migration, String expectedOutcome) {
+        runScript(
+                other,
+                "CREATE USER clerk PASSWORD 'secret'; GRANT READ ON t TO clerk; GRANT WRITE ON archive TO clerk");
+        SqlSession clerk = new SqlSession(backend, "clerk");
+        runScript(clerk, "BEGIN; INSERT INTO archive SELECT id, amount FROM t");
+        runScript(other, migration);
+
+        assertThat(findOutcome(clerk, "COMMIT")).isEqualTo(expectedOutcome);
+    }
+
     @Test
     void guardsAnUpsertFromItsOwnTable() {
         runScript(block, "BEGIN; SELECT count(*) FROM archive");

@@ -10,28 +10,49 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.parser.SqlParser;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** A session sees the definitions that another gateway has committed, with or without a freshness bound. */
 final class StaleDescriptionTest {
-    @Test
-    void describesAQueryByTheDefinitionsThatAnotherGatewayHasCommitted() {
-        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
-            runScript(backend.openSession(), "CREATE TABLE t (at timestamp); CREATE VIEW v AS SELECT at::date FROM t");
-            AtomicReference<Catalog> cached = new AtomicReference<>(backend.getCachedCatalog());
-            Backend lagging = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
-                if (method.getName().equals("fetchCatalog")) {
-                    cached.set(backend.getCachedCatalog());
-                }
-                return method.getName().equals("getCachedCatalog") ? cached.get() : method.invoke(backend, arguments);
-            });
-            SqlSession session = new SqlSession(lagging, EmbeddedBackend.USER_NAME);
-            runScript(backend.openSession(), "DROP VIEW v; CREATE VIEW v AS SELECT at FROM t");
+    @AutoClose
+    private final EmbeddedBackend backend = new EmbeddedBackend(1);
 
-            PreparedStatement prepared = session.prepare(
-                    SqlParser.parse("SELECT at FROM v WHERE at > $1").getFirst(), List.of());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void describesAQueryByTheDefinitionsThatAnotherGatewayHasCommitted(boolean isBounded) {
+        PreparedStatement prepared = openLaggingSession(isBounded)
+                .prepare(SqlParser.parse("SELECT at FROM v WHERE at > $1").getFirst(), List.of());
 
-            assertThat(prepared.parameterTypes()).containsExactly(DataType.TIMESTAMP);
-            assertThat(prepared.columns()).extracting(Column::type).containsExactly(DataType.TIMESTAMP);
+        assertThat(prepared.parameterTypes()).containsExactly(DataType.TIMESTAMP);
+        assertThat(prepared.columns()).extracting(Column::type).containsExactly(DataType.TIMESTAMP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsTheSystemCatalogsThatAnotherGatewayHasCommitted(boolean isBounded) {
+        assertThat(runScript(openLaggingSession(isBounded), "SELECT definition FROM pg_views WHERE viewname = 'v'"))
+                .singleElement()
+                .asString()
+                .doesNotContain("date");
+    }
+
+    /** Its catalog lacks the last change until it awaits a timestamp, which with a bound must not need the sequencers. */
+    private SqlSession openLaggingSession(boolean isBounded) {
+        runScript(backend.openSession(), "CREATE TABLE t (at timestamp); CREATE VIEW v AS SELECT at::date FROM t");
+        AtomicReference<Catalog> cached = new AtomicReference<>(backend.getCachedCatalog());
+        Backend lagging = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
+            if (method.getName().equals(isBounded ? "acquireSnapshot" : "fetchCatalog")) {
+                cached.set(backend.getCachedCatalog());
+            }
+            return method.getName().equals("getCachedCatalog") ? cached.get() : method.invoke(backend, arguments);
+        });
+        SqlSession session = new SqlSession(lagging, EmbeddedBackend.USER_NAME);
+        if (isBounded) {
+            runScript(session, "SET max_staleness = '10s'; SET min_timestamp = 0");
         }
+        runScript(backend.openSession(), "DROP VIEW v; CREATE VIEW v AS SELECT at FROM t");
+        return session;
     }
 }

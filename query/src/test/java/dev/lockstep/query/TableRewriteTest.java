@@ -8,7 +8,7 @@ import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The rewrites that PostgreSQL completes, and Lockstep still refuses. */
+/** Rewrites beside other writes and DDL, which PostgreSQL completes. */
 final class TableRewriteTest {
     @AutoClose
     private final EmbeddedBackend backend = new EmbeddedBackend(2);
@@ -37,6 +37,17 @@ final class TableRewriteTest {
     @KnownBug(id = "R242", failure = "(?s)the outcome of the load.*23505")
     void addsAKeyToANewTableAfterADuplicateIsDeleted() {
         assertLoadCommits("DELETE FROM t WHERE amount = 20");
+    }
+
+    @Test
+    void addsAColumnAndItsKeyToANewTable() {
+        runScript(session, """
+                CREATE TABLE notes (body text);
+                ALTER TABLE notes ADD COLUMN id int, ADD PRIMARY KEY (id);
+                INSERT INTO notes VALUES ('first', 1)""");
+
+        assertThat(findOutcome(session, "INSERT INTO notes VALUES ('second', 1)"))
+                .isEqualTo("23505");
     }
 
     private void assertLoadCommits(String correction) {

@@ -272,7 +272,7 @@ public final class Coercions {
             return new Literal(ArrayText.normalizeArray(text, element, SqlTimeZone.UTC), target);
         }
         return ArrayConstruction.createArray(
-                ArrayText.parseElements(text).stream()
+                SessionZones.parseArrayConstant(text).stream()
                         .map(value -> convert(new Literal(value, DataType.UNKNOWN), sourceElement))
                         .map(value -> coerce(value, element, CoercionContext.EXPLICIT))
                         .toList(),

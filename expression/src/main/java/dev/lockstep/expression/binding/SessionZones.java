@@ -16,12 +16,15 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.expression.function.FunctionRegistry;
 import dev.lockstep.expression.function.Overload;
+import dev.lockstep.expression.text.ArrayText;
 import dev.lockstep.expression.text.TextInput;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a session's time zone explicit in expressions. A cast or call that depends on the zone is bound without one, and
@@ -32,15 +35,28 @@ public final class SessionZones {
     private static final SqlTimeZone EASTERN_ZONE = TimeZoneNames.getFixedZone(1);
     private static final SqlTimeZone WESTERN_ZONE = TimeZoneNames.getFixedZone(-1);
 
-    private static final ScopedValue<List<String>> PARSED_CONSTANTS = ScopedValue.newInstance();
+    private static final ScopedValue<ParsedConstants> PARSED_CONSTANTS = ScopedValue.newInstance();
+
+    /** @param arraysByElement the text of each parsed array, by the very strings of its elements */
+    private record ParsedConstants(List<String> texts, IdentityHashMap<String, String> arraysByElement) {}
 
     private SessionZones() {}
 
-    /** Runs {@code binder}, and returns the very strings that it has read as quoted timestamptz constants. */
+    /** Runs {@code binder}, and returns the very strings that it has read as quoted timestamptz constants, or as arrays of them. */
     public static List<String> collectConstants(Runnable binder) {
         List<String> texts = new ArrayList<>();
-        ScopedValue.where(PARSED_CONSTANTS, texts).run(binder);
+        ScopedValue.where(PARSED_CONSTANTS, new ParsedConstants(texts, new IdentityHashMap<>()))
+                .run(binder);
         return texts;
+    }
+
+    /** Returns the elements of a quoted array, so that {@link #collectConstants} can trace them to it. */
+    public static List<@Nullable String> parseArrayConstant(String arrayText) {
+        List<@Nullable String> elements = ArrayText.parseElements(arrayText);
+        if (PARSED_CONSTANTS.isBound()) {
+            elements.forEach(element -> PARSED_CONSTANTS.get().arraysByElement.put(element, arrayText));
+        }
+        return elements;
     }
 
     /** Returns whether the root of {@code node} needs the session's zone and names none. */
@@ -98,7 +114,8 @@ public final class SessionZones {
     /** Parses a quoted timestamptz constant, or defers that if the text names no zone. Invalid text throws. */
     static Expression parseConstant(String text) {
         if (PARSED_CONSTANTS.isBound()) {
-            PARSED_CONSTANTS.get().add(text);
+            ParsedConstants parsed = PARSED_CONSTANTS.get();
+            parsed.texts.add(parsed.arraysByElement.getOrDefault(text, text));
         }
         ValuePool pool = new ValuePool();
         byte[] bytes = text.getBytes(UTF_8);

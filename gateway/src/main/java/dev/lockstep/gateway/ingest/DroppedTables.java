@@ -8,6 +8,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import dev.lockstep.change.TransactionHashes.TableIdentity;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
@@ -18,6 +19,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.TableEvolution;
 import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.sequencer.RemovedTables;
 import java.util.BitSet;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -113,6 +116,24 @@ public record DroppedTables(
                 retainedViews);
     }
 
+    /**
+     * Returns whether a write to these tables, however recent, may have been encoded with a definition whose differences {@link #getIdentity} does not
+     * hide for a replay with {@code givenColumns}.
+     */
+    boolean hasAmbiguousTable(Set<Integer> tableIds, Catalog catalog, PersistentMap<Integer, BitSet> givenColumns) {
+        return streamVersions(catalog)
+                .filter(table -> tableIds.contains(table.id()))
+                .anyMatch(table -> {
+                    BitSet given = givenColumns.get(table.id());
+                    List<TableEvolution.EarlierDefault> defaults =
+                            table.evolution().earlierDefaults();
+                    return table.columns().stream().anyMatch(Column::isDropped)
+                            || defaults.size() == TableEvolution.MAX_DEFAULT_COUNT
+                            || defaults.stream()
+                                    .anyMatch(replaced -> given == null || given.get(replaced.columnIndex()));
+                });
+    }
+
     /** Returns whether one of the tables, or a table with its name, has had other columns or defaults since {@code timestamp}. */
     boolean hasChangedTable(Set<Integer> tableIds, long timestamp, Catalog catalog) {
         return tableIds.stream().anyMatch(id -> {
@@ -145,20 +166,33 @@ public record DroppedTables(
         if (givenColumns == null) {
             return new TableIdentity(table.getOriginalSchemaHash());
         }
-        List<CatalogTable> versions = Stream.concat(tables.stream().map(Entry::table), catalog.getTables().stream())
+        List<CatalogTable> versions = streamVersions(catalog)
                 .filter(version -> version.getOriginalId() == table.getOriginalId())
                 .toList();
         // The retries of an unchanged table keep their full strictness and speed.
-        if (versions.size() == 1) {
+        if (versions.size() == 1 && !hasEarlierEncoding(table)) {
             return new TableIdentity(table.getOriginalSchemaHash());
         }
-        CatalogTable widest = Iterables.getLast(Iterables.filter(versions, version -> version.id() == tableId));
+        CatalogTable widest = versions.stream()
+                .filter(version -> version.id() == tableId)
+                .toList()
+                .getLast();
         return new TableIdentity(
                 table.getOriginalSchemaHash(),
                 listDroppedColumns(versions),
                 hashDefaults(versions, givenColumns),
                 findConvertedTypes(widest, versions),
                 widest.definition().primaryKey());
+    }
+
+    private Stream<CatalogTable> streamVersions(Catalog catalog) {
+        return Stream.concat(tables.stream().map(Entry::table), catalog.getTables().stream());
+    }
+
+    /** A producer's definition stays valid for longer than the sequencers retain it, with its defaults and its dropped columns. */
+    private static boolean hasEarlierEncoding(CatalogTable table) {
+        return !table.evolution().earlierDefaults().isEmpty()
+                || table.columns().stream().anyMatch(Column::isDropped);
     }
 
     private static Map<Integer, DataType> findConvertedTypes(CatalogTable table, List<CatalogTable> versions) {
@@ -199,13 +233,19 @@ public record DroppedTables(
                 index -> !declarations.isEmpty() && declarations.stream().noneMatch(columns -> columns.get(index));
         SetMultimap<Integer, Long> hashesByColumn = HashMultimap.create();
         ValuePool pool = new ValuePool();
+        ObjIntConsumer<Expression> collector = (value, index) -> {
+            if (isOmitted.test(index) && !Expressions.containsNow(value)) {
+                hashesByColumn.put(index, pool.hash(Evaluator.evaluateConstant(value, pool)));
+            }
+        };
         for (CatalogTable version : versions) {
             List<Expression> defaults = version.defaults();
             for (int index = 0; index < defaults.size(); index++) {
-                if (isOmitted.test(index) && !Expressions.containsNow(defaults.get(index))) {
-                    hashesByColumn.put(index, pool.hash(Evaluator.evaluateConstant(defaults.get(index), pool)));
-                }
+                collector.accept(defaults.get(index), index);
             }
+            version.evolution()
+                    .earlierDefaults()
+                    .forEach(replaced -> collector.accept(replaced.value(), replaced.columnIndex()));
         }
         return hashesByColumn;
     }

@@ -296,7 +296,8 @@ final class RetryResolver {
         long sinceTimestamp = head.chunks.stream().anyMatch(chunk -> chunk.join() instanceof PendingEntry.HashedChunk)
                 ? 0
                 : original.timestamp();
-        if (!isReplaying()) {
+        PersistentMap<Integer, BitSet> givenColumns = findGivenColumns();
+        if (givenColumns == null) {
             return failAllCopies(createContentError(sequence));
         }
         return service.retryHasher
@@ -304,15 +305,15 @@ final class RetryResolver {
                 .thenCompose(hashes -> {
                     Catalog catalog = service.catalogs.getCatalog();
                     return service.loadDroppedTables(catalog)
-                            .thenApply(
-                                    dropped -> dropped.hasChangedTable(hashes.getTableIds(), sinceTimestamp, catalog));
+                            .thenApply(dropped -> dropped.hasChangedTable(hashes.getTableIds(), sinceTimestamp, catalog)
+                                    || dropped.hasAmbiguousTable(hashes.getTableIds(), catalog, givenColumns));
                 })
                 .thenComposeAsync(
                         isChanged -> failAllCopies(
                                 isChanged
                                         ? LockstepException.format(
                                                 ErrorCode.OUTCOME_UNKNOWN,
-                                                "producer=%s has applied sequence=%d before a change of its tables, so the contents cannot be compared; continue after its last sequence=%d",
+                                                "producer=%s has applied sequence=%d, perhaps with an earlier definition of its tables, so the contents cannot be compared; continue after its last sequence=%d",
                                                 producerId,
                                                 sequence,
                                                 history.lastSequence())

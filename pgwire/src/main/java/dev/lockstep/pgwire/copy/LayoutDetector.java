@@ -162,7 +162,7 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
 
     /**
      * Selects another delimiter only if it alone gives every record the right number of fields. It is never the comma, which
-     * is common within numbers and names. Throws if the declared one also divides the header or, without one, any row.
+     * is common within numbers and names. Throws if another also divides the header or, without one, the rows: the declared one any, or a common one all.
      */
     private char detectDelimiter(int fromIndex) {
         int[] matching = (options.delimiter() + COMMON_DELIMITERS)
@@ -174,10 +174,18 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
         if (columns.size() == 1 || matching.length != 1 || matching[0] == ',' || matching[0] == options.delimiter()) {
             return options.delimiter();
         }
-        if (listRowIndexes(fromIndex)
+        int[] indexes = listRowIndexes(fromIndex)
                 .limit(options.header() ? 1 : Long.MAX_VALUE)
-                .anyMatch(index -> splitRecord(index, options.delimiter()).size() > 1)) {
-            throw CopyLayout.createAmbiguityError(options.delimiter(), (char) matching[0]);
+                .toArray();
+        for (char other : (options.delimiter() + COMMON_DELIMITERS).toCharArray()) {
+            long dividedCount = Arrays.stream(indexes)
+                    .filter(index -> splitRecord(index, other).size() > 1)
+                    .count();
+            if (other != matching[0]
+                    && dividedCount > 0
+                    && (other == options.delimiter() || dividedCount == indexes.length)) {
+                throw CopyLayout.createAmbiguityError(other, (char) matching[0]);
+            }
         }
         return (char) matching[0];
     }

@@ -118,7 +118,8 @@ public record CatalogTable(
                 retention,
                 newId == id() && evolution.originalId() == 0
                         ? TableEvolution.NONE
-                        : new TableEvolution(List.of(), 0, List.of(), getOriginalSchemaHash(), getOriginalId()));
+                        : new TableEvolution(
+                                List.of(), 0, List.of(), getOriginalSchemaHash(), getOriginalId(), List.of()));
     }
 
     /** Returns the literal that an added column has in the rows from before its addition. */
@@ -147,6 +148,18 @@ public record CatalogTable(
     /** Like {@link #withColumn(int, Column, Expression)}, with the same default. */
     public CatalogTable withColumn(int index, Column column) {
         return withColumn(index, column, declaredDefaults.get(index));
+    }
+
+    /** Returns this table with another default for a column, and a record of the one that it replaces. */
+    public CatalogTable withDefault(int index, Expression defaultValue) {
+        return putColumn(
+                index,
+                columns().get(index),
+                defaultValue,
+                defaultValue.equals(declaredDefaults.get(index))
+                        ? evolution
+                        : evolution.withEarlierDefault(new TableEvolution.EarlierDefault(
+                                index, defaults().get(index))));
     }
 
     /** Returns this table with a further column, which is the first reserved one that holds the same words, if any. The reserved ones before it stay dropped. */

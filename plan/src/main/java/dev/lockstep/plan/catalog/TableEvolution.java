@@ -22,14 +22,17 @@ import java.util.TreeMap;
  * @param earlierSchemas the definitions with which a client may still write, oldest first
  * @param originalSchemaHash that of the definition with which the table was created, or 0 if it still has that
  * @param originalId the id of the first table of the rewrites that have led to this one, or 0 if there were none
+ * @param earlierDefaults the last defaults that SET DEFAULT and DROP DEFAULT have replaced, with which a client may still write
  */
 public record TableEvolution(
         List<Expression> initialValues,
         int reservedCount,
         List<EarlierSchema> earlierSchemas,
         long originalSchemaHash,
-        int originalId) {
-    public static final TableEvolution NONE = new TableEvolution(List.of(), 0, List.of(), 0, 0);
+        int originalId,
+        List<EarlierDefault> earlierDefaults) {
+    public static final TableEvolution NONE = new TableEvolution(List.of(), 0, List.of(), 0, 0, List.of());
+    public static final int MAX_DEFAULT_COUNT = 100;
 
     public static final int MAX_SCHEMA_COUNT = 1000;
 
@@ -40,6 +43,21 @@ public record TableEvolution(
     public record EarlierSchema(long schemaHash, String tableName, List<ColumnName> lostNames) {}
 
     public record ColumnName(int columnIndex, String name) {}
+
+    public record EarlierDefault(int columnIndex, Expression value) {}
+
+    TableEvolution withEarlierDefault(EarlierDefault replaced) {
+        List<EarlierDefault> defaults = new ArrayList<>(earlierDefaults);
+        defaults.remove(replaced);
+        defaults.add(replaced);
+        return new TableEvolution(
+                initialValues,
+                reservedCount,
+                earlierSchemas,
+                originalSchemaHash,
+                originalId,
+                List.copyOf(defaults.subList(Math.max(0, defaults.size() - MAX_DEFAULT_COUNT), defaults.size())));
+    }
 
     /** Records a change. A definition is forgotten once one of its names denotes another column, because its writer would miss that column. */
     TableEvolution withChange(TableDefinition before, TableDefinition after) {
@@ -57,7 +75,8 @@ public record TableEvolution(
                 reservedCount,
                 removeOutdatedSchemas(schemas, newNames),
                 originalSchemaHash == 0 ? before.computeSchemaHash() : originalSchemaHash,
-                originalId);
+                originalId,
+                earlierDefaults);
     }
 
     /** Omits the definitions in which one of {@code newNames} denotes another column. The lost names of those pass to their predecessors. */
@@ -91,7 +110,8 @@ public record TableEvolution(
     }
 
     TableEvolution withColumns(List<Expression> newInitialValues, int newReservedCount) {
-        return new TableEvolution(newInitialValues, newReservedCount, earlierSchemas, originalSchemaHash, originalId);
+        return new TableEvolution(
+                newInitialValues, newReservedCount, earlierSchemas, originalSchemaHash, originalId, earlierDefaults);
     }
 
     /** Returns the names that columns have in {@code table} and not in {@code other}. */
@@ -114,6 +134,9 @@ public record TableEvolution(
                                 (lost, _) ->
                                         writer.writeVarint(lost.columnIndex).writeString(lost.name)));
         writer.writeLong(originalSchemaHash).writeVarint(originalId);
+        writer.writeList(
+                earlierDefaults,
+                (replaced, _) -> ExpressionCodec.write(replaced.value, writer.writeVarint(replaced.columnIndex)));
     }
 
     static TableEvolution readFrom(ByteReader reader, int formatVersion) {
@@ -125,6 +148,10 @@ public record TableEvolution(
                         reader.readString(),
                         reader.readList(_ -> new ColumnName(reader.readVarintAsInt(), reader.readString())))),
                 reader.readLong(),
-                formatVersion >= 6 ? reader.readVarintAsInt() : 0);
+                formatVersion >= 6 ? reader.readVarintAsInt() : 0,
+                formatVersion >= 6
+                        ? reader.readList(
+                                _ -> new EarlierDefault(reader.readVarintAsInt(), ExpressionCodec.read(reader)))
+                        : List.of());
     }
 }

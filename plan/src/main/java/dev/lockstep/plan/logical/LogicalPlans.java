@@ -163,4 +163,15 @@ public final class LogicalPlans {
     public static boolean breaksTies(LogicalPlan node) {
         return node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window;
     }
+
+    /** Returns true only if the input of {@code topK} derives from so few constant rows that it drops none. */
+    public static boolean keepsAllRows(LogicalPlan.TopK topK) {
+        LogicalPlan source = topK.input();
+        while (source instanceof LogicalPlan.Project || source instanceof LogicalPlan.Filter) {
+            source = source.getInputs().getFirst();
+        }
+        return topK.offset() == 0
+                && source instanceof LogicalPlan.ConstantRows constant
+                && constant.rows().size() <= topK.limit();
+    }
 }

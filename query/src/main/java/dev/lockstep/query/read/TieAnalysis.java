@@ -2,6 +2,7 @@ package dev.lockstep.query.read;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
@@ -24,7 +25,8 @@ record TieAnalysis(Catalog catalog) {
     /** Returns false only if every order of tied rows gives the same result. */
     boolean dependsOnTieOrder(LogicalPlan plan) {
         return LogicalPlans.listNodes(plan).stream().anyMatch(node -> switch (node) {
-            case LogicalPlan.TopK topK -> !isTotalOrder(topK.input(), topK.partitionKeys(), topK.ordering());
+            case LogicalPlan.TopK topK ->
+                !LogicalPlans.keepsAllRows(topK) && !isTotalOrder(topK.input(), topK.partitionKeys(), topK.ordering());
             case LogicalPlan.Window window ->
                 !window.calls().stream().allMatch(TieAnalysis::isEqualForPeers)
                         && !isTotalOrder(window.input(), window.partitionKeys(), window.ordering());
@@ -62,9 +64,14 @@ record TieAnalysis(Catalog catalog) {
                                 && columns.containsAll(table.definition().primaryKey());
                     case LogicalPlan.Aggregate aggregate ->
                         containsPrefix(columns, aggregate.groupKeys().size());
-                    case LogicalPlan.Project project ->
-                        determinesRow(
-                                project.input(), collectColumns(columns.stream().map(project.expressions()::get)));
+                    case LogicalPlan.Project project -> {
+                        Set<Integer> inputColumns =
+                                collectColumns(columns.stream().map(project.expressions()::get));
+                        yield project.expressions().stream()
+                                        .flatMapToInt(value -> Expressions.getReferencedColumns(value).stream())
+                                        .allMatch(inputColumns::contains)
+                                || determinesRow(project.input(), inputColumns);
+                    }
                     case LogicalPlan.Filter filter -> determinesRow(filter.input(), columns);
                     case LogicalPlan.TopK topK -> determinesRow(topK.input(), columns);
                     default -> false;

@@ -230,7 +230,7 @@ final class AlterBinder {
         Column column = table.columns().get(index);
         Expression defaultValue = TableBinder.bindDefault(set.value(), column, context);
         TableBinder.checkRetentionZone(table, index, defaultValue);
-        putTable(table.withColumn(index, column, defaultValue));
+        putTable(table.withDefault(index, defaultValue));
     }
 
     private void setNullable(CatalogTable table, Alteration.SetNullable set) {

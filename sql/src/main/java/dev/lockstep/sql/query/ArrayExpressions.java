@@ -14,7 +14,7 @@ import dev.lockstep.expression.binding.ArrayConstruction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
-import dev.lockstep.expression.text.ArrayText;
+import dev.lockstep.expression.binding.SessionZones;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.system.CatalogTypes;
@@ -84,7 +84,7 @@ final class ArrayExpressions {
     /** Returns the elements of a constant array or its text. A NULL array compares as one NULL element does. */
     static List<Expression> listElements(Literal array) {
         DataType type = array.type().isArray() ? array.type().getElementType() : DataType.UNKNOWN;
-        return ArrayText.parseElements((String)
+        return SessionZones.parseArrayConstant((String)
                         requireNonNullElse((isVector(array) ? (Literal) toText(array) : array).value(), "{NULL}"))
                 .stream()
                 .map(text -> Coercions.coerce(Constants.createUntyped(text), type, CoercionContext.EXPLICIT))

@@ -16,7 +16,7 @@ import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.expression.binding.LenientBinding;
-import dev.lockstep.expression.text.ArrayText;
+import dev.lockstep.expression.binding.SessionZones;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Plans;
@@ -240,7 +240,7 @@ final class ExpressionBinder {
         if (syntax.array() instanceof TypeCast(StringConstant(String text), TypeName type)
                 && type.name().endsWith(TypeName.ARRAY_SUFFIX)) {
             TypeName elementType = new TypeName(type.getElementName(), type.modifiers());
-            List<List<Expression>> elements = ArrayText.parseElements(text).stream()
+            List<List<Expression>> elements = SessionZones.parseArrayConstant(text).stream()
                     .map(element -> List.of(bind(new TypeCast(
                             element == null ? new NullConstant() : new StringConstant(element), elementType))))
                     .toList();

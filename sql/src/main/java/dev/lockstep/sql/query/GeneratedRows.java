@@ -32,8 +32,7 @@ final class GeneratedRows {
             steps.push(source);
             source = ((UnaryPlan) source).input();
         }
-        int rowCount = countRows(source);
-        if (rowCount <= 1 || steps.stream().anyMatch(step -> selectsRows(step, rowCount))) {
+        if (countRows(source) <= 1 || steps.stream().anyMatch(GeneratedRows::selectsRows)) {
             return query;
         }
         if (!context.registerRowGenerator()) {
@@ -50,8 +49,8 @@ final class GeneratedRows {
     }
 
     /** A numbered copy of such a step could break ties differently than the plan's other readers do. */
-    private static boolean selectsRows(LogicalPlan step, int rowCount) {
-        return step instanceof TopK topK && (topK.offset() > 0 || topK.limit() < rowCount);
+    private static boolean selectsRows(LogicalPlan step) {
+        return step instanceof TopK topK && !LogicalPlans.keepsAllRows(topK);
     }
 
     /** Returns 0 unless {@code source} lists its rows. */

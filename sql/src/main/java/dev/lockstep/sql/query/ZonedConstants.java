@@ -16,10 +16,8 @@ import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.sql.parser.QueryText;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Writes the quoted times of a plain view with the offsets that its zone gave them, so that its text has the same rows in any session. */
 final class ZonedConstants {
@@ -27,7 +25,7 @@ final class ZonedConstants {
 
     static String addOffsets(CatalogView view, Catalog catalog) {
         SqlTimeZone zone = view.zone();
-        if (view.materialized() || zone == null || !view.queryText().contains("'")) {
+        if (view.materialized() || zone == null) {
             return view.queryText();
         }
         try {
@@ -48,36 +46,22 @@ final class ZonedConstants {
         }
     }
 
-    /** Equal constants can have different types, so {@code instants} are matched by identity. The remaining ones are elements of arrays. */
+    /** Equal constants can have different types, so {@code instants} are matched by identity. */
     private static List<String> formatStrings(List<String> strings, List<String> instants, SqlTimeZone zone) {
-        Set<String> unmatched = Sets.newIdentityHashSet();
-        unmatched.addAll(instants);
-        List<Boolean> isInstant = strings.stream().map(unmatched::remove).toList();
-        Set<String> elements = new HashSet<>(unmatched);
-        return IntStream.range(0, strings.size())
-                .mapToObj(index -> isInstant.get(index)
-                        ? formatInstant(strings.get(index), zone)
-                        : formatArray(strings.get(index), elements, zone))
+        Set<String> zonedStrings = Sets.newIdentityHashSet();
+        zonedStrings.addAll(instants);
+        return strings.stream()
+                .map(text -> zonedStrings.contains(text) ? formatInstants(text, zone) : text)
                 .toList();
     }
 
-    private static String formatInstant(String text, SqlTimeZone zone) {
+    private static String formatInstants(String text, SqlTimeZone zone) {
+        if (text.stripLeading().startsWith("{")) {
+            return ArrayText.normalizeArray(text, DataType.TIMESTAMPTZ, zone);
+        }
         ValuePool pool = new ValuePool();
         byte[] bytes = text.getBytes(UTF_8);
         long word = TextInput.parse(bytes, 0, bytes.length, DataType.TIMESTAMPTZ, zone, pool);
         return TextOutput.format(word, DataType.TIMESTAMPTZ, zone, pool);
-    }
-
-    /** Returns {@code text} unchanged unless it is an array of only {@code instants}. */
-    private static String formatArray(String text, Set<String> instants, SqlTimeZone zone) {
-        try {
-            return !instants.isEmpty()
-                            && ArrayText.parseElements(text).stream()
-                                    .allMatch(element -> element == null || instants.contains(element))
-                    ? ArrayText.normalizeArray(text, DataType.TIMESTAMPTZ, zone)
-                    : text;
-        } catch (LockstepException _) {
-            return text;
-        }
     }
 }
