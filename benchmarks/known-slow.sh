@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the timing checks that the README's known issues R17 and T2 fail. They need an idle machine, so bin/test omits them.
+# Runs the timing checks that the README's known issues R17, T2 and R330 fail. They need an idle machine, so bin/test omits them.
 # Run it in the root of the checkout. The exit status is 0 if each check fails, and only in its known way.
 set -euo pipefail
 
@@ -33,5 +33,22 @@ check_reads_after_restore() {
   echo "T2 shows: $violations"
 }
 
+# R330: each 30 s of an hour at the peak must have a visible p99 within the limit. It needs 32 cores and 300 GB of disk.
+check_business_day() {
+  local report early_millis late_millis
+  report=$(bin/lockstep bench --scale 1 --duration 56m --json | tail -n 1)
+  early_millis=$(jq '.visible_p99_ms_by_30_seconds[:80] | max | floor' <<<"$report")
+  late_millis=$(jq '.visible_p99_ms_by_30_seconds[80:] | max | floor' <<<"$report")
+  if [ "$early_millis" -gt "$max_visible_p99_millis" ]; then
+    echo "the limit was missed for another reason than R330: p99_ms=$early_millis before minute 40" >&2
+    return 1
+  elif [ "$late_millis" -le "$max_visible_p99_millis" ]; then
+    echo "R330 no longer shows: p99_ms=$late_millis" >&2
+    return 1
+  fi
+  echo "R330 shows: p99_ms=$late_millis exceeds $max_visible_p99_millis after minute 40"
+}
+
 check_large_fan_out
 check_reads_after_restore
+check_business_day

@@ -156,6 +156,6 @@ public final class ArchiveAgent {
         ArchiveBinding binding = archive != null
                 ? archive.getBinding()
                 : new ArchiveBinding(settings.location().formatLocation(), 0);
-        return () -> new ArchiveStatus(binding, archivedTimestamp, 0, null, null);
+        return () -> new ArchiveStatus(binding, archivedTimestamp, 0, 0, null, null);
     }
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.backup;
 
+import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.backup.archive.Base;
+import java.util.Set;
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.ArchiveIdentity;
 import dev.lockstep.core.ErrorCode;
@@ -42,7 +45,8 @@ record ArchiveBinder(
         }
         if (needsId) {
             archive.createIdentity(new ArchiveIdentity(
-                    cluster.createRandom().nextLong(1, Long.MAX_VALUE), ArchiveBinding.UNIDENTIFIED.equals(bound)));
+                    cluster.createRandom().nextLong(1, Long.MAX_VALUE),
+                    ArchiveBinding.UNIDENTIFIED.equals(bound) || hasEarlierContinuousBase(archive)));
             archive = location.withCurrentId();
         }
         ArchiveBinding next = archive.getBinding();
@@ -61,6 +65,25 @@ record ArchiveBinder(
                             .formatted(bound.location()));
         }
         return archive;
+    }
+
+    /**
+     * Returns whether the continuous archive of release 0.2.0 wrote the newest base, which a former standby cannot know otherwise. A
+     * base's snapshot has the leases of its writer. A damaged one counts as a backup.
+     */
+    private static boolean hasEarlierContinuousBase(Archive archive) {
+        Base base = archive.findNewestIntactBase().orElse(null);
+        if (base == null
+                || base.retention() != null
+                || !archive.findDamagedPacks(base.snapshotPacks()).isEmpty()) {
+            return false;
+        }
+        SequencerState state = new SequencerState();
+        state.installSnapshot(archive.readSnapshot(base));
+        Set<String> names =
+                state.getLeases().findLeases(ArchiveProtocol.LEASE_PREFIX).keySet();
+        String continuousPrefix = ArchiveProtocol.formatLeaseName(ArchiveProtocol.CONTINUOUS_OWNER, "");
+        return !names.isEmpty() && names.stream().allMatch(name -> name.startsWith(continuousPrefix));
     }
 
     /** An archive without an id is recognized by its log. */

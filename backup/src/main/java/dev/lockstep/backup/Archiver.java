@@ -49,6 +49,7 @@ final class Archiver {
     private volatile long timestampBeforeGap;
 
     private volatile long snapshotTimestamp;
+    private volatile long confirmedStateId;
 
     private volatile @Nullable String baseError;
 
@@ -97,6 +98,9 @@ final class Archiver {
                     base.namedSnapshotHash() == state.namedSnapshotHash() ? state.latestTimestamp() : base.timestamp();
         }
         lastSegment = segment;
+        if (isCaughtUp) {
+            confirmedStateId = state.id();
+        }
         if (baseError != null) {
             freeSpace(log, state.latestTimestamp());
         }
@@ -128,6 +132,7 @@ final class Archiver {
                 archive.getBinding(),
                 archivedTimestamp,
                 Math.min(archivedTimestamp, snapshotTimestamp),
+                confirmedStateId,
                 segment == null || segment.lastGap().startTimestamp() == 0 ? null : segment.lastGap(),
                 baseError);
     }

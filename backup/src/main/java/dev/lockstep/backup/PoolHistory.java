@@ -1,5 +1,6 @@
 package dev.lockstep.backup;
 
+import java.util.stream.LongStream;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
@@ -38,7 +39,11 @@ final class PoolHistory {
     }
 
     static List<Topology> decodeTopologies(LogExcerpt excerpt) {
-        return excerpt.workerStates().entrySet().stream()
+        return decodeTopologies(excerpt.workerStates());
+    }
+
+    private static List<Topology> decodeTopologies(Map<String, WorkerState> states) {
+        return states.entrySet().stream()
                 .map(state -> StoredTopology.fromState(state.getKey(), state.getValue())
                         .topology())
                 .toList();
@@ -103,12 +108,15 @@ final class PoolHistory {
 
     /** Adds the failures to a running standby whose log ends at {@code latestTimestamp}. Returns false after a concurrent change. */
     boolean importFailures(ClusterConnection cluster, long latestTimestamp) {
-        return failuresByPoolAndId.isEmpty()
-                || cluster.fetchWorkerStates().entrySet().stream()
-                        .allMatch(state -> importFailures(cluster, state.getKey(), state.getValue(), latestTimestamp));
+        return failuresByPoolAndId.rowKeySet().stream().allMatch(pool -> importFailures(cluster, pool, latestTimestamp));
     }
 
-    private boolean importFailures(ClusterConnection cluster, String pool, WorkerState current, long latestTimestamp) {
+    private boolean importFailures(ClusterConnection cluster, String pool, long latestTimestamp) {
+        Map<String, WorkerState> states = cluster.fetchWorkerStates();
+        WorkerState current = states.get(pool);
+        if (current == null) {
+            return true;
+        }
         StoredTopology stored = StoredTopology.fromState(pool, current);
         List<ViewFailure> failures = failuresByPoolAndId.row(pool).values().stream()
                 .filter(failure -> failure.cause().timestamp() <= endTimestamp || failure.isDeferred())
@@ -118,7 +126,7 @@ final class PoolHistory {
         if (next.viewFailures().equals(stored.topology().viewFailures())) {
             return true;
         }
-        long version = next.version() + 1;
+        long version = findUnusedGeneration(states, next.version() + 1);
         Layout serving = next.serving();
         if (serving != null
                 && failures.stream().anyMatch(failure -> Topology.getGeneration(failure) >= serving.generation())) {
@@ -131,6 +139,15 @@ final class PoolHistory {
                 ArchiveProtocol.IMPORT_POOL_STATE,
                 new Command.ImportPoolState(
                         pool, current.version(), new WorkerState(version, value, current.replayFloorTimestamp())));
+    }
+
+    /** Messages name a layout by its generation alone, so no two pools may share one. */
+    static long findUnusedGeneration(Map<String, WorkerState> states, long firstGeneration) {
+        List<Topology> topologies = decodeTopologies(states);
+        return LongStream.iterate(firstGeneration, generation -> generation + 1)
+                .filter(generation -> topologies.stream().noneMatch(topology -> topology.hasGeneration(generation)))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** A deferred failure takes effect at its control record, so it need not be known earlier. */

@@ -4,8 +4,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
-import dev.lockstep.sequencer.CatalogUpdate;
-import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
 import dev.lockstep.sequencer.protocol.CatalogChange;
@@ -18,12 +16,8 @@ public final class Promotion {
 
     /** Begins a new incarnation after the log of {@code state}, together with the catalog that {@code catalogEditor} returns. */
     static void beginPrimary(ClusterConnection cluster, ClusterState state, UnaryOperator<Catalog> catalogEditor) {
-        Catalog catalog = Catalog.EMPTY;
-        CatalogUpdate update = cluster.repeatUntilAvailable(
-                () -> cluster.callLeader(ArchiveProtocol.EXPORT_CATALOG, new RpcType.Empty()));
-        for (StoredCatalog difference : update.differences()) {
-            catalog = CatalogCodec.applyDifference(catalog, difference.bytes());
-        }
+        Catalog catalog = RestorePoint.decodeCatalog(cluster.repeatUntilAvailable(
+                () -> cluster.callLeader(ArchiveProtocol.EXPORT_CATALOG, new RpcType.Empty())));
         byte[] difference = CatalogCodec.encodeDifference(
                 catalog, catalogEditor.apply(catalog.buildNextVersion().build()));
         CatalogChange change = new CatalogChange(

@@ -1,5 +1,9 @@
 package dev.lockstep.backup;
 
+import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.sequencer.StoredCatalog;
+import dev.lockstep.sequencer.CatalogUpdate;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.backup.archive.Archive;
@@ -46,11 +50,9 @@ public final class RestorePoint {
     private RestorePoint(Archive archive, Base base) {
         this.archive = archive;
         this.base = base;
-        List<byte[]> chunks = new ArrayList<>();
         archive.checkLink(base, archive.getSegments().readObject(base.segmentNumber()));
-        archive.readPacks(base.snapshotPacks(), chunk -> chunks.add(chunk.data()));
         state.applyCommand(new Command.BeginStandby(0, 0, Standby.RESTORING));
-        state.applyCommand(new Command.ImportSnapshot(0, 0, chunks, state.getLogSummary()));
+        state.applyCommand(new Command.ImportSnapshot(0, 0, archive.readSnapshot(base), state.getLogSummary()));
     }
 
     /** Returns the last timestamp that is not after {@code requestedTimestamp}, or with null the newest that can be restored. */
@@ -100,6 +102,18 @@ public final class RestorePoint {
                 .filter(pool ->
                         !Pools.isDefault(pool) && state.getCatalogs().hasEntry(CatalogDifference.POOL_PREFIX + pool))
                 .toList();
+    }
+
+    public Catalog decodeCatalog() {
+        return decodeCatalog(state.getCatalogs().getUpdate(0));
+    }
+
+    static Catalog decodeCatalog(CatalogUpdate wholeCatalog) {
+        Catalog catalog = Catalog.EMPTY;
+        for (StoredCatalog difference : wholeCatalog.differences()) {
+            catalog = CatalogCodec.applyDifference(catalog, difference.bytes());
+        }
+        return catalog;
     }
 
     Archive getArchive() {

@@ -62,7 +62,7 @@ final class SegmentAppender {
         return lastSegment;
     }
 
-    /** Appends the next records, if there are any, and returns whether those were the newest. */
+    /** Appends the next records, if there are any, and returns whether those were the newest. Throws if the archive has a fence. */
     boolean appendRecords() {
         if (cluster.getMonotonicMillis() - lastSegmentMillis > MAX_IDLE_MILLIS) {
             loadLastSegment();
@@ -71,12 +71,17 @@ final class SegmentAppender {
         cluster.retainInput(getEndTimestamp());
         long startTimestamp = Math.max(getEndTimestamp(), cluster.fetchState().truncatedTimestamp());
         LogExcerpt excerpt = cluster.exportRecords(startTimestamp, archive.getBinding());
-        if (!excerpt.records().isEmpty()) {
+        boolean isAtEnd;
+        if (excerpt.records().isEmpty()) {
+            isAtEnd = archive.getSegments().findObject(getNextNumber()).isEmpty();
+            archive.checkIdentity();
+        } else {
             checkOwnership(excerpt.history(), excerpt.latestTimestamp());
-            if (!appendSegment(createSegment(excerpt))) {
-                loadLastSegment();
-                checkOwnership();
-            }
+            isAtEnd = appendSegment(createSegment(excerpt));
+        }
+        if (!isAtEnd) {
+            loadLastSegment();
+            checkOwnership();
         }
         return getEndTimestamp() >= excerpt.latestTimestamp();
     }
@@ -87,8 +92,12 @@ final class SegmentAppender {
         checkOwnership(state.history(), state.latestTimestamp());
     }
 
+    private long getNextNumber() {
+        return lastSegment == null ? 0 : lastSegment.number() + 1;
+    }
+
     private LogSegment createSegment(LogExcerpt excerpt) {
-        long number = lastSegment == null ? 0 : lastSegment.number() + 1;
+        long number = getNextNumber();
         Iterator<BlobId> blobs = excerpt.listInputBlobs().iterator();
         List<PackIndex> packs = archive.writePacks(Archive.INPUT_DIRECTORY, number, cluster.readBlobs(blobs), random);
         long startTimestamp = excerpt.records().getFirst().record().previousTimestamp();
@@ -128,7 +137,18 @@ final class SegmentAppender {
 
     private void loadLastSegment() {
         lastSegmentMillis = cluster.getMonotonicMillis();
-        lastSegment = archive.getSegments().findLastObject().orElse(null);
+        try {
+            lastSegment = archive.getSegments().findLastObject().orElse(null);
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.DATA_CORRUPTED) {
+                throw failure;
+            }
+            throw new LockstepException(
+                    failure.getCode(),
+                    failure.getMessage()
+                            + "; it may be a standby's fence, so restore that object or use a new location",
+                    failure);
+        }
         archive.checkIdentity();
     }
 

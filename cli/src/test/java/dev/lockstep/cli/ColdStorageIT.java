@@ -1,5 +1,6 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.server.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,7 +43,10 @@ final class ColdStorageIT {
     @Test
     void readsMovedRunsAfterAnOutage() throws Exception {
         Path store = directory.resolve("store");
-        RunningCluster cluster = startCluster(store);
+        RunningCluster cluster = startCluster(Path.of("").toAbsolutePath().relativize(store));
+        assertThat(new LocalCluster(directory.resolve("clusters/original")).readNodeOptions())
+                .as("the options of a later start in another working directory")
+                .containsEntry("cold-storage", store.toString());
         Database database = cluster.getDatabase();
         database.execute(
                 "CREATE TABLE documents (body text); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM documents");

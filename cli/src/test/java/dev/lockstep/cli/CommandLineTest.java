@@ -46,7 +46,9 @@ final class CommandLineTest {
         "threads=many,not an int",
         "threads=0,must be positive",
         "log-copies=0,must be positive",
-        "role=log,must differ"
+        "role=log,must differ",
+        "http-port=8080,does not apply to a local cluster",
+        "certificates=tls,does not apply to a local cluster"
     })
     void refusesAnInvalidNodeOptionBeforeItIsRemembered(String option, String message) {
         assertThat(runFailingCommand(

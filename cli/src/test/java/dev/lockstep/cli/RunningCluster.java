@@ -116,7 +116,11 @@ final class RunningCluster {
     }
 
     Database getDatabase() {
-        return new Database(this::connect);
+        return new Database(() -> connect(getUrl("sql_url").getUserInfo().split(":", 2)[1]));
+    }
+
+    Database getDatabase(String administratorPassword) {
+        return new Database(() -> connect(administratorPassword));
     }
 
     /** Returns a column of a connector's row in {@code lockstep.connectors}, or "" before it has one. */
@@ -135,12 +139,11 @@ final class RunningCluster {
         return String.join("\n", logs);
     }
 
-    private Connection connect() throws SQLException {
+    private Connection connect(String password) throws SQLException {
         URI url = getUrl("sql_url");
-        String[] credentials = url.getUserInfo().split(":", 2);
         return DriverManager.getConnection(
                 "jdbc:postgresql://%s:%d%s".formatted(url.getHost(), url.getPort(), url.getPath()),
-                credentials[0],
-                credentials[1]);
+                url.getUserInfo().split(":", 2)[0],
+                password);
     }
 }

@@ -85,6 +85,26 @@ final class StandbyIT {
                 .isEqualTo(31);
     }
 
+    @Test
+    void keepsChangedAdministratorPasswordThroughSwitchover() throws Exception {
+        RunningCluster first = startCluster("first", "--node-option archive=");
+        first.getDatabase().execute("ALTER USER lockstep PASSWORD 'older'");
+        waitUntil(() -> COMMAND.run(
+                "backup %s --data-directory %s".formatted(directory.resolve("archive"), directory.resolve("first"))));
+        RunningCluster second = startCluster("second", "--standby-of ");
+        assertThat(second.getDatabase().queryLong("SELECT 1")).isEqualTo(1);
+
+        first.getDatabase("older").execute("ALTER USER lockstep PASSWORD 'newer'");
+        COMMAND.run(formatCommand("demote", "first"));
+        COMMAND.run(formatCommand("promote", "second"));
+
+        for (RunningCluster cluster : List.of(first, second)) {
+            assertThat(cluster.getDatabase("newer").queryLong("SELECT 1")).isEqualTo(1);
+            assertThatThrownBy(() -> cluster.getDatabase().execute("SELECT 1"))
+                    .hasFieldOrPropertyWithValue("SQLState", "28P01");
+        }
+    }
+
     /** Without the primary's secret, the promoted cluster cannot decrypt the sink's password, and so never connects. */
     @Test
     @KnownBug(id = "R197", failure = "the target after a write to the fenced primary")

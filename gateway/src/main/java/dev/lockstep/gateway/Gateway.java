@@ -258,15 +258,23 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Catalog> fetchCatalog() {
-        return fetchStrictSnapshot().thenApply(Snapshot::catalog);
+        return fetchConfirmedSnapshot().thenApply(Snapshot::catalog);
     }
 
     @Override
     public CompletableFuture<Catalog> fetchCatalog(long seenTimestamp) {
-        return fetchStrictSnapshot().thenApply(strict -> {
+        return fetchConfirmedSnapshot().thenApply(strict -> {
             CursorValidator.checkImported(getHistory(), seenTimestamp, strict.timestamp());
             return strict.catalog();
         });
+    }
+
+    /** An answer from the catalog alone waits for no timestamp, and so would not meet a synchronous archive's fence. */
+    private CompletableFuture<Snapshot> fetchConfirmedSnapshot() {
+        return EventLoopCalls.callOnEventLoop(
+                environment,
+                () -> catalogs.acquireStrictSnapshot()
+                        .thenCompose(strict -> sequencer.confirmPrimary().thenApply(_ -> strict)));
     }
 
     @Override
@@ -496,8 +504,8 @@ public final class Gateway implements Backend {
     }
 
     /** Sets the administrator's password for as long as the cluster is a standby. Call it in the same task as the constructor. */
-    public void setStandbyPassword(String password) {
-        catalogs.setStandbyEditor(new AdministratorPassword(password)::applyTo);
+    public void setStandbyPassword(AdministratorPassword password) {
+        catalogs.setStandbyEditor(password::applyTo);
     }
 
     /** Sets the cipher that all gateways share. It must precede the first session. */

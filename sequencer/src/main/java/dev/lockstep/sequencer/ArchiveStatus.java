@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param archivedTimestamp the newest timestamp that can be restored, or 0 if that is unknown or there is none
  * @param snapshotTimestamp a timestamp as of which a base has the named snapshots, or 0
+ * @param confirmedStateId that of the newest cluster state after whose receipt the archive had the whole log and no fence, or 0
  * @param gap the last interval of timestamps that expired before it was archived
  * @param error why the last attempt has failed
  */
@@ -14,6 +15,7 @@ public record ArchiveStatus(
         ArchiveBinding binding,
         long archivedTimestamp,
         long snapshotTimestamp,
+        long confirmedStateId,
         @Nullable Gap gap,
         @Nullable String error) {
     /** The archive lacks the timestamps after {@code startTimestamp} through {@code endTimestamp}. */
@@ -27,6 +29,6 @@ public record ArchiveStatus(
     public ArchiveStatus withError(@Nullable String newError) {
         return newError == null
                 ? this
-                : new ArchiveStatus(binding, archivedTimestamp, snapshotTimestamp, gap, newError);
+                : new ArchiveStatus(binding, archivedTimestamp, snapshotTimestamp, confirmedStateId, gap, newError);
     }
 }

@@ -239,6 +239,23 @@ public final class SequencerClient {
         return strictReads.readTimestamp();
     }
 
+    /**
+     * If the last strict read has shown the synchronous mode, completes only once it is proven that no standby had been promoted at this
+     * call. Earlier linearizable reads are then current across the clusters.
+     */
+    public CompletableFuture<?> confirmPrimary() {
+        if (!awaitsArchive) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return readFromLeader(SequencerProtocol.CONFIRM_PRIMARY, new RpcType.Empty())
+                .exceptionally(failure -> {
+                    throw new LockstepException(
+                            ErrorCode.UNAVAILABLE,
+                            "the synchronous archive has not confirmed that this cluster is the primary; see 'lockstep cluster status'",
+                            failure);
+                });
+    }
+
     /** Reads, linearizably, what turns the catalog of {@code knownVersion} into the newest one. */
     public CompletableFuture<CatalogUpdate> getCatalogUpdate(long knownVersion) {
         return readFromLeader(SequencerProtocol.GET_CATALOG, new SequencerProtocol.CatalogRequest(knownVersion));
@@ -402,10 +419,10 @@ public final class SequencerClient {
     }
 
     /** Returns false if {@code update} is refused, or the newest catalog does not have {@code catalogVersion}. An earlier copy of the request may have applied. */
-    public CompletableFuture<Boolean> updateLeasesAtVersion(long catalogVersion, LeaseUpdate update) {
+    public CompletableFuture<Boolean> updateLeasesAtVersion(long catalogVersion, LeaseUpdate update, boolean requiresPrimary) {
         return channel.call(
                 SequencerProtocol.UPDATE_LEASES_AT_VERSION,
-                () -> new Command.UpdateLeasesAtVersion(catalogVersion, update),
+                () -> new Command.UpdateLeasesAtVersion(catalogVersion, update, requiresPrimary),
                 Policy.WRITE);
     }
 

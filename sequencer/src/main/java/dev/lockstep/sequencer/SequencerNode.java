@@ -411,6 +411,9 @@ public final class SequencerNode {
                 (leader, request) ->
                         leader.readLinearizably(() -> state.getCatalogs().getVersionAt(request.timestamp())));
         serve(
+                SequencerProtocol.CONFIRM_PRIMARY,
+                (leader, _) -> leader.getArchiveBarrier().confirmPrimary().thenApply(_ -> new Empty()));
+        serve(
                 SequencerProtocol.GET_BARRIER,
                 (leader, version) ->
                         leader.readLinearizably(() -> state.getCatalogs().findBarrier(version)));
@@ -445,7 +448,7 @@ public final class SequencerNode {
     private void registerArchiveHandlers() {
         serve(ArchiveProtocol.REPORT, (leader, report) -> {
             leader.getArchiveBarrier().recordProgress(report.status());
-            return leader.readLinearizably(() -> leader.getArchiveExport().handleReport(report));
+            return leader.readLinearizably(() -> leader.getArchiveExport().handleReport(report, leader.getArchiveBarrier().issueStateId()));
         });
         serve(
                 ArchiveProtocol.EXPORT_RECORDS,

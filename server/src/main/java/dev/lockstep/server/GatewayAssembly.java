@@ -49,8 +49,8 @@ final class GatewayAssembly {
                     SequencerClient sequencer = new SequencerClient(messenger, sequencers, descriptor);
                     WorkerClient workers = new WorkerClient(messenger, sequencer);
                     Gateway core = new Gateway(environment, sequencer, workers, settings.initialPassword());
-                    if (settings.usesPasswordAsStandby()) {
-                        core.setStandbyPassword(settings.initialPassword());
+                    if (settings.standbyPassword() != null) {
+                        core.setStandbyPassword(settings.standbyPassword());
                     }
                     return new Components(
                             core,

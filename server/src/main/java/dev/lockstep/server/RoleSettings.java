@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.gateway.access.AdministratorPassword;
 import dev.lockstep.backup.ArchiveSettings;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.Standby;
@@ -24,7 +25,7 @@ public sealed interface RoleSettings {
 
     record Worker(WorkerConfiguration worker) implements RoleSettings {}
 
-    /** {@code initialPassword} is the administrator's, and is used if the cluster is new, or with {@code usesPasswordAsStandby} a standby. */
+    /** {@code initialPassword} is the administrator's, and is used if the cluster is new. {@code standbyPassword} applies while it is a standby. */
     record Gateway(
             int sqlPort,
             int httpPort,
@@ -32,7 +33,7 @@ public sealed interface RoleSettings {
             int threadCount,
             int maxConnectionCount,
             String initialPassword,
-            boolean usesPasswordAsStandby,
+            @Nullable AdministratorPassword standbyPassword,
             List<String> allowedOrigins)
             implements RoleSettings {
         /** Omits the password. */

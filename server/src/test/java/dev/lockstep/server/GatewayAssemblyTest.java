@@ -45,6 +45,6 @@ class GatewayAssemblyTest {
                 new NodeDescriptor("gateway", NodeRole.GATEWAY, "", "gateway"),
                 options,
                 List.of(environment.getNetwork().getLocalAddress()),
-                new RoleSettings.Gateway(0, 0, 0, 1, 10, "password", false, List.of()));
+                new RoleSettings.Gateway(0, 0, 0, 1, 10, "password", null, List.of()));
     }
 }

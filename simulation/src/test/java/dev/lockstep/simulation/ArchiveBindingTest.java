@@ -1,5 +1,15 @@
 package dev.lockstep.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.lockstep.backup.Switchover;
+import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.sequencer.ProducerEpoch;
+import dev.lockstep.sequencer.LogExcerpt;
+import dev.lockstep.sequencer.SequencerClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import dev.lockstep.storage.LeaseTable;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.backup.SealCheck;
@@ -66,6 +76,27 @@ class ArchiveBindingTest extends ArchiveFixture {
         store.setUnmountedOn(_ -> true);
         simulation.runFor(Duration.ofSeconds(3));
         assertThat(fetchStatus().archive().error()).contains("has lost");
+    }
+
+    /** The segment may be a promoted standby's fence, so no writer may continue after it. */
+    @Test
+    void reportsCorruptNewestSegmentAndContinuesInNewLocation() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        waitUntilArchived();
+        agents.forEach(SimulatedNode::kill);
+        simulation.runFor(Duration.ofSeconds(1));
+        Map.Entry<String, byte[]> segment = store.getObjects().lowerEntry("log0");
+        segment.getValue()[0] ^= 1;
+
+        agents.forEach(SimulatedNode::start);
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(store.getObjects().lowerKey("log0")).isEqualTo(segment.getKey());
+        assertThat(fetchStatus().archive().error()).contains(segment.getKey() + " is corrupt", "use a new location");
+        agents.forEach(SimulatedNode::kill);
+        otherTools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        long timestamp = simulation.getWallMillis();
+        simulation.runUntil(() -> otherTools.findArchivedTimestamp() > timestamp, TIMEOUT);
     }
 
     @Test
@@ -164,6 +195,65 @@ class ArchiveBindingTest extends ArchiveFixture {
         simulation.runUntilComplete(snapshots.dropSnapshot("closing", () -> {}), TIMEOUT);
         assertThat(tools.openArchive().findBase(Long.MAX_VALUE).namedSnapshotHash())
                 .isZero();
+    }
+
+    @Test
+    void revealsChangeOfSnapshotsOnlyOnceSynchronousArchiveHasIt() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        restartSequencer(true);
+        SnapshotService snapshots =
+                workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
+        LeaseTable leases = cluster.getSequencers().getFirst().getLeases();
+
+        for (Supplier<CompletableFuture<?>> change : List.<Supplier<CompletableFuture<?>>>of(
+                () -> snapshots.createSnapshot("closing", null, () -> {}),
+                () -> snapshots.dropSnapshot("closing", () -> {}))) {
+            long previousHash = leases.hashSnapshots();
+            store.setRefusedPrefix("base/");
+            var _ = change.get();
+            simulation.runUntil(() -> leases.hashSnapshots() != previousHash, TIMEOUT);
+            List<CompletableFuture<?>> requests = List.of(change.get(), snapshots.listSnapshots());
+            simulation.runFor(Duration.ofSeconds(3));
+
+            assertThat(requests).noneMatch(CompletableFuture::isDone);
+            store.setRefusedPrefix(null);
+            requests.forEach(request -> simulation.runUntilComplete(request, TIMEOUT));
+        }
+    }
+
+    @Test
+    void refusesSnapshotThatWouldCommitAfterDemotion() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        waitUntilArchived();
+        SimulatedNode gateway = cluster.getNodes(NodeRole.GATEWAY).getFirst();
+        SnapshotService snapshots =
+                workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
+        LeaseTable leases = cluster.getSequencers().getFirst().getLeases();
+        CompletableFuture<?> creation = snapshots.createSnapshot("closing", null, () -> {});
+        simulation.runUntil(() -> leases.findLeases("export/").keySet().stream().anyMatch(name -> name.contains("closing")), TIMEOUT);
+
+        gateway.pause();
+        tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        gateway.resume();
+
+        assertThatThrownBy(() -> simulation.runUntilComplete(creation, TIMEOUT))
+                .hasMessageContaining("this cluster is a standby");
+        assertThat(leases.hashSnapshots()).isZero();
+    }
+
+    @Test
+    void acknowledgesRetirementOnlyOnceSynchronousArchiveHasIt() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        restartSequencer(true);
+        SequencerClient client = startSequencerClient();
+        simulation.runUntilComplete(client.openProducerEpoch(new Command.OpenProducerEpoch("desk/job", 7, ProducerEpoch.NO_ID, 1L)), TIMEOUT);
+
+        simulation.runUntilComplete(client.retireProducers("desk/"), TIMEOUT);
+
+        assertThat(tools.openArchive().getSegments().listNumbers())
+                .flatMap(number -> tools.openArchive().getSegments().readObject(number).excerpt().retirements())
+                .map(LogExcerpt.Retirement::prefix)
+                .contains("desk/");
     }
 
     @Test

@@ -143,10 +143,14 @@ abstract class ArchiveFixture {
     }
 
     ClusterStatus fetchStatus() {
+        return simulation.runUntilComplete(startSequencerClient().getClusterStatus(), TIMEOUT);
+    }
+
+    SequencerClient startSequencerClient() {
         List<SequencerClient> clients = new ArrayList<>();
         cluster.addTool(
                 machine -> clients.add(new SequencerClient(new Messenger(machine), cluster.getSequencerAddresses())));
-        return simulation.runUntilComplete(clients.getFirst().getClusterStatus(), TIMEOUT);
+        return clients.getFirst();
     }
 
     List<ArchiveVerifier.RestorableRange> verifyArchive() {

@@ -1,5 +1,10 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import java.util.function.UnaryOperator;
+import dev.lockstep.query.SnapshotService;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +164,33 @@ class ArchiveRetentionTest extends ArchiveFixture {
     }
 
     @Test
+    void promotesWithoutSnapshotsThatCannotBeImported() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        BackupTools standby = startPausedStandby();
+        SnapshotService snapshots =
+                workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
+        simulation.runUntilComplete(snapshots.createSnapshot("closing", null, () -> {}), TIMEOUT);
+        Archive archive = tools.openArchive();
+        simulation.runUntil(() -> archive.findBase(Long.MAX_VALUE).namedSnapshotHash() != 0, TIMEOUT);
+        waitUntilArchived();
+        agents.forEach(SimulatedNode::kill);
+        store.getObjects().get(archive.findBase(Long.MAX_VALUE).snapshotPacks().getFirst())[0] ^= 1;
+        Supplier<LogSegment.Kind> lastKind =
+                () -> archive.getSegments().findLastObject().orElseThrow().kind();
+        assertThatThrownBy(() -> promoteStandby(standby, 0L)).hasMessageContaining("--without-snapshots");
+        assertThat(lastKind.get()).isEqualTo(LogSegment.Kind.RECORDS);
+
+        standby.runCommand((connection, location) -> new Switchover(connection, location)
+                .withoutSnapshots()
+                .promoteStandby(0L, false, UnaryOperator.identity()));
+
+        assertThat(lastKind.get()).isEqualTo(LogSegment.Kind.FENCE);
+        ArchiveProtocol.ClusterState state = standby.runCommand((connection, _) -> connection.fetchState());
+        assertThat(state.history().isStandby()).isFalse();
+        assertThat(state.namedSnapshotHash()).isZero();
+    }
+
+    @Test
     void restoresEachBackupWhileBaseOfAnotherIsCorrupt() {
         List<Long> timestamps =
                 Stream.generate(() -> writeBackup(tools, null)).limit(5).toList();
@@ -202,8 +234,9 @@ class ArchiveRetentionTest extends ArchiveFixture {
     }
 
     /** A lease like that of a stopped pool lets the standby retain input that the primary and the archive have released. */
-    @Test
-    void storesOlderInputOfPromotedStandbyWithItsBases() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesOlderInputOfPromotedStandbyWithItsBases(boolean isPlanned) {
         tools.startAgents(Duration.ZERO, BASE_INTERVAL);
         waitUntilArchived();
         SimulatedCluster standby = workload.getEngine()
@@ -225,7 +258,10 @@ class ArchiveRetentionTest extends ArchiveFixture {
         assertThat(store.getObjects())
                 .doesNotContainKey(tools.openArchive().getSegments().formatName(0));
 
-        promoteStandby(standbyTools, 0L);
+        if (isPlanned) {
+            tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        }
+        promoteStandby(standbyTools, isPlanned ? null : 0L);
         long timestamp = simulation.getWallMillis();
         simulation.runUntil(() -> tools.openArchive().findBase(Long.MAX_VALUE).timestamp() > timestamp, TIMEOUT);
         long restoredTimestamp = writeBackup(standbyTools, null);

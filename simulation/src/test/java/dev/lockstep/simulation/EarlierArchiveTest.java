@@ -1,5 +1,7 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
+import dev.lockstep.transport.simulation.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.backup.RestorePoint;
@@ -57,6 +59,35 @@ class EarlierArchiveTest extends ArchiveFixture {
         assertThat(tools.openArchive().listBaseNumbers()).contains(0L).doesNotContain(1L);
         assertThat(RestorePoint.read(tools.openArchive(), timestamp).getTimestamp())
                 .isEqualTo(timestamp);
+    }
+
+    @Test
+    void expiresEarlierContinuousBasesAfterPromotion() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        waitUntilArchived();
+        agents.forEach(SimulatedNode::kill);
+
+        assertThat(listBaseNumbersAfterPromotion()).doesNotContain(0L);
+    }
+
+    @Test
+    void keepsEarlierBackupOfArchivedClusterAfterPromotion() {
+        new BackupTools(cluster, new SimulatedArchiveStore(simulation))
+                .startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(3));
+        writeBackup(tools, null);
+
+        assertThat(listBaseNumbersAfterPromotion()).contains(0L).doesNotContain(1L);
+    }
+
+    private List<Long> listBaseNumbersAfterPromotion() {
+        removeRetention(Base::firstSegmentNumber);
+        store.getObjects().remove("head/identity");
+        BackupTools standby = startPausedStandby();
+        promoteStandby(standby, 0L);
+        standby.startAgents(Duration.ZERO, Duration.ofSeconds(1));
+        simulation.runFor(Duration.ofSeconds(12));
+        return tools.openArchive().listBaseNumbers();
     }
 
     @Test

@@ -1,5 +1,13 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.query.SnapshotService;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.gateway.Gateway;
@@ -30,6 +38,42 @@ class StalledLogReadTest extends ArchiveFixture {
 
         assertThatThrownBy(() -> simulation.runUntilComplete(gateway.acquireSnapshot(ReadOptions.STRICT), TIMEOUT))
                 .hasMessageContaining("was not published");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesCatalogOfFencedSynchronousPrimary(boolean isDiskFull) {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        restartSequencer(true);
+        Gateway gateway = workload.getEngine().pickGateway();
+        SnapshotService snapshots = gateway.findSnapshotService().orElseThrow();
+        BackupTools standby = startPausedStandby();
+        if (isDiskFull) {
+            cluster.getNodes(NodeRole.SEQUENCER).getFirst().getDisk().setCapacityBytes(0);
+        } else {
+            simulation.runUntilComplete(gateway.fetchCatalog(), Duration.ofSeconds(1));
+        }
+
+        promoteStandby(standby, null);
+
+        for (CompletableFuture<?> read : List.of(gateway.fetchCatalog(), snapshots.listSnapshots())) {
+            assertThatThrownBy(() -> simulation.runUntilComplete(read, TIMEOUT))
+                    .extracting(failure -> LockstepException.from(failure).getCode())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void readsCatalogOfSynchronousPrimaryWhileInputIsPaused() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        restartSequencer(true);
+        SequencerClient client = startSequencerClient();
+        simulation.runUntilComplete(client.pauseInput(), TIMEOUT);
+        long timestamp = cluster.getSequencers().getFirst().getLatestTimestamp();
+
+        simulation.runUntilComplete(workload.getEngine().pickGateway().fetchCatalog(), TIMEOUT);
+
+        assertThat(cluster.getSequencers().getFirst().getLatestTimestamp()).isEqualTo(timestamp);
     }
 
     @Test

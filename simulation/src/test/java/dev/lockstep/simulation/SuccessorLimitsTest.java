@@ -1,5 +1,9 @@
 package dev.lockstep.simulation;
 
+import java.util.function.LongUnaryOperator;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.ChangeShape;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,12 +52,7 @@ class SuccessorLimitsTest {
 
     @Test
     void servesPoolThatPrimaryAddsLater() {
-        tools.startAgents(Duration.ofDays(1), Duration.ofSeconds(5));
-        primary.runSeconds(10);
-        EngineCluster standby = startSuccessor(Standby.FOLLOWING);
-
-        new BackupTools(standby.getCluster(), store).startAgents(Duration.ofDays(1), Duration.ofSeconds(5));
-        primary.runSeconds(10);
+        EngineCluster standby = startFollowingStandby();
 
         primary.runStatement(
                 "CREATE MATERIALIZED VIEW total WITH (pool = 'risk') AS SELECT sum(balance) AS amount FROM accounts");
@@ -71,6 +70,62 @@ class SuccessorLimitsTest {
         assertThat(primary.readRows(snapshot, "total").keySet())
                 .map(List::getFirst)
                 .containsExactly(400L);
+    }
+
+    @Test
+    @KnownBug(id = "R196", failure = "view \"total\" has no contents at timestamp")
+    void servesPoolWhoseWorkersJoinAfterBackfillOfPrimary() {
+        insertRows("accounts", 20_000, _ -> 0);
+        EngineCluster standby = startFollowingStandby();
+        primary.engine.getCluster().addNode(NodeRole.WORKER, "late");
+        primary.runSeconds(10);
+        primary.runStatement(
+                "CREATE MATERIALIZED VIEW total WITH (pool = 'late') AS SELECT count(*) AS amount FROM accounts");
+        primary.runSeconds(10);
+
+        standby.getCluster().addNode(NodeRole.WORKER, "late");
+        primary.runSeconds(30);
+
+        primary.gateway = standby.pickGateway();
+        Snapshot snapshot = primary.waitFor(
+                primary.gateway.acquireSnapshot(new ReadOptions(null, null, 0, 0, null, Set.of("late"))));
+        assertThat(primary.readRows(snapshot, "total")).containsOnlyKeys(List.of(20_000L));
+    }
+
+    /** The standby rebuilds the view later than the primary: once a logged failure has overtaken its own, and another backfill runs. */
+    @Test
+    void followsPrimaryAfterLateRebuildOfViewThatFailedOnlyInStandby() {
+        primary.engine.setMaxJoinPairs(20_000);
+        primary.runStatement("CREATE TABLE cards (id bigint PRIMARY KEY, balance bigint)");
+        for (String table : List.of("accounts", "cards")) {
+            primary.runStatement("""
+                    CREATE MATERIALIZED VIEW %1$s_pairs AS SELECT count(*)
+                    FROM %1$s a JOIN %1$s b ON a.balance = b.balance AND a.id + b.id <> -1""".formatted(table));
+        }
+        EngineCluster standby = startFollowingStandby();
+        standby.setMaxJoinPairs(32);
+        insertRows("accounts", 100, _ -> 0);
+        primary.runSeconds(5);
+        assertThat(standby.pickGateway().getFailedViews()).hasSize(1);
+        standby.setMaxJoinPairs(20_000);
+        primary.runStatement("REFRESH MATERIALIZED VIEW accounts_pairs");
+        primary.writeRow("accounts", 1, 400);
+        primary.runSeconds(15);
+        primary.engine.getCluster().addNode(NodeRole.WORKER);
+        primary.runSeconds(20);
+        insertRows("cards", 200, _ -> 0);
+        primary.runSeconds(10);
+        insertRows("cards", 200, id -> id);
+
+        primary.runStatement("REFRESH MATERIALIZED VIEW cards_pairs");
+        primary.runSeconds(10);
+        long timestamp = primary.gateway.getPublishedTimestamp();
+        primary.runSeconds(5);
+
+        assertThat(standby.pickGateway().getFailedViews()).isEmpty();
+        assertThat(standby.pickGateway().getPublishedTimestamp())
+                .as("the standby's timestamp after the rebuild")
+                .isGreaterThan(timestamp);
     }
 
     @Test
@@ -142,6 +197,23 @@ class SuccessorLimitsTest {
         primary.gateway = restored.pickGateway();
         Snapshot snapshot = primary.waitFor(primary.gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
         assertThat(primary.readRows(snapshot, "accounts")).isEqualTo(FIRST_ROWS);
+    }
+
+    private void insertRows(String table, int rowCount, LongUnaryOperator balanceById) {
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        ChangeShape insert = ChangeShape.forInsert(
+                primary.gateway.getCachedCatalog().getTable(table).definition());
+        LongStream.range(0, rowCount).forEach(id -> builder.addChange(insert, id, balanceById.applyAsLong(id)));
+        primary.waitFor(primary.gateway.beginTransaction().commit(builder.buildChunk()));
+    }
+
+    private EngineCluster startFollowingStandby() {
+        tools.startAgents(Duration.ofDays(1), Duration.ofSeconds(5));
+        primary.runSeconds(10);
+        EngineCluster standby = startSuccessor(Standby.FOLLOWING);
+        new BackupTools(standby.getCluster(), store).startAgents(Duration.ofDays(1), Duration.ofSeconds(5));
+        primary.runSeconds(10);
+        return standby;
     }
 
     private EngineCluster startSuccessor(Standby standby) {

@@ -104,6 +104,28 @@ class FullLogDisksTest {
     }
 
     @Test
+    @KnownBug(id = "R914", failure = "the used bytes after the drop")
+    void freesADroppedTableOnDisksThatOtherFilesHaveFilled() {
+        try (TestCluster cluster = new TestCluster(1, 2)) {
+            cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
+            cluster.getClient().stopTraffic();
+            insertDocuments(cluster);
+            waitForCheckpoint(cluster);
+            cluster.runForSeconds(700);
+            List<SimulatedDisk> disks = listLogDisks(cluster);
+            long usedBytes = disks.getFirst().getUsedBytes();
+            disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes()));
+
+            cluster.changeCatalog("DROP TABLE documents");
+            cluster.runForSeconds(120);
+
+            assertThat(disks.getFirst().getUsedBytes())
+                    .as("the used bytes after the drop")
+                    .isLessThan(usedBytes / 2);
+        }
+    }
+
+    @Test
     void checkpointsAgainAfterTheRowsOfAJoinAreDeleted() {
         verifyCheckpointAfterDeletion(FullLogDisksTest::truncateDocuments, FREE_BYTES);
     }

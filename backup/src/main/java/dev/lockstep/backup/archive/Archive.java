@@ -255,6 +255,13 @@ public final class Archive {
         threads.transferAll(packNames.iterator(), this::readPack, blobs -> blobs.forEach(receiver));
     }
 
+    /** Returns the chunks of the sequencers' snapshot in {@code base}. */
+    public List<byte[]> readSnapshot(Base base) {
+        List<byte[]> chunks = new ArrayList<>();
+        readPacks(base.snapshotPacks(), chunk -> chunks.add(chunk.data()));
+        return chunks;
+    }
+
     /** Reads the packs, and returns the names of those that are missing or corrupt. */
     public Set<String> findDamagedPacks(Collection<String> packNames) {
         Set<String> damagedNames = new TreeSet<>();

@@ -62,7 +62,7 @@ public final class ObjectSeries<T> {
         }
     }
 
-    Optional<T> findObject(long number) {
+    public Optional<T> findObject(long number) {
         return store.findObject(formatName(number)).map(this::decodeObject);
     }
 

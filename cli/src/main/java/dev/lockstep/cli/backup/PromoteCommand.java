@@ -6,7 +6,6 @@ import dev.lockstep.cli.options.ClusterTarget;
 import dev.lockstep.cli.options.TimestampConverter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.server.ClusterAccess;
-import dev.lockstep.server.Secrets;
 import dev.lockstep.server.local.LocalCluster;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import java.io.IOException;
@@ -54,8 +53,7 @@ public final class PromoteCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         LocalCluster cluster = target.findLocalCluster();
-        UnaryOperator<Catalog> catalogEditor = Secrets.createPasswordChange(
-                cluster == null ? null : cluster.getDirectory().getPasswordFile());
+        UnaryOperator<Catalog> catalogEditor = cluster == null ? UnaryOperator.identity() : cluster.readStandbyPassword()::applyTo;
         ClusterAccess access = target.createAccess();
         try (NodeEnvironment environment = access.startToolEnvironment()) {
             ClusterConnection connection = access.connect(environment);

@@ -83,7 +83,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
         cluster.prepareImport(target.getSecretFile(), passwordFile);
         localOptions.addNodeOption(LocalCluster.RESTORE_OPTION, "true");
-        localOptions.addPools(point.listPools());
+        localOptions.adoptRestorePoint(point);
         localOptions.startCluster(cluster);
         cluster.completeRestore(
                 () -> restoreCluster(point, cluster.getDirectory().getPasswordFile()));

@@ -49,8 +49,7 @@ public final class StandbyOptions {
         }
         ArchiveLocation source = ArchiveLocation.parseLocation(location);
         if (!source.formatLocation().equals(cluster.readNodeOptions().get(NODE_OPTION))) {
-            options.addPools(RestorePoint.read(Archive.open(source, Threads.createStandalone()), null)
-                    .listPools());
+            options.adoptRestorePoint(RestorePoint.read(Archive.open(source, Threads.createStandalone()), null));
             cluster.prepareImport(secretFile, passwordFile);
             options.addNodeOption(NODE_OPTION, source.formatLocation());
         }

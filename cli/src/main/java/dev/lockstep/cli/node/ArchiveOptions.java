@@ -1,5 +1,7 @@
 package dev.lockstep.cli.node;
 
+import dev.lockstep.server.local.LocalCluster;
+import dev.lockstep.gateway.access.AdministratorPassword;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.backup.ArchiveSettings;
@@ -88,6 +90,10 @@ final class ArchiveOptions {
                     "Gateway: while the cluster is a standby, the administrator has the password of --password-file.")
     private boolean usesPasswordAsStandby;
 
+    /** A local cluster sets it. */
+    @Option(names = "--" + LocalCluster.PASSWORD_NONCE_OPTION, hidden = true)
+    private @Nullable Long replacedPasswordNonce;
+
     @Option(
             names = "--archive-synchronous",
             description =
@@ -105,8 +111,9 @@ final class ArchiveOptions {
         return isSynchronous;
     }
 
-    boolean usesPasswordAsStandby() {
-        return usesPasswordAsStandby;
+    @Nullable
+    AdministratorPassword createStandbyPassword(String password) {
+        return usesPasswordAsStandby ? new AdministratorPassword(password, replacedPasswordNonce) : null;
     }
 
     RoleSettings.Log createLogSettings() {

@@ -37,6 +37,7 @@ import picocli.CommandLine.ParameterException;
 public final class NodeCommand implements Callable<Integer> {
     private static final int DEFAULT_PORT = 7400;
     private static final Set<String> OWN_OPTION_NAMES = Set.of("config", "role", "address", "data-directory");
+    private static final Set<String> REMOTE_OPTION_NAMES = Set.of("certificates", "http-port");
 
     @Option(
             names = ConfigurationFile.OPTION_NAME,
@@ -87,6 +88,12 @@ public final class NodeCommand implements Callable<Integer> {
         List<String> arguments = new ArrayList<>(List.of("node"));
         options.forEach((name, value) -> {
             checkArgument(!OWN_OPTION_NAMES.contains(name), "option=%s must differ between nodes", name);
+            checkArgument(
+                    !REMOTE_OPTION_NAMES.contains(name),
+                    "option=%s does not apply to a local cluster, which listens on loopback ports of its own without TLS;"
+                            + " remove it with '--node-option %s=', or run each node with 'lockstep node'",
+                    name,
+                    name);
             arguments.add("--" + name + "=" + value);
         });
         try {

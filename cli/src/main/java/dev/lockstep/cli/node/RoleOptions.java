@@ -147,16 +147,18 @@ final class RoleOptions {
                         .withPool(pool)
                         .withSpare(isSpare));
             }
-            case GATEWAY ->
-                new RoleSettings.Gateway(
+            case GATEWAY -> {
+                String password = access.readSecret(passwordFile, Secrets.PASSWORD_FILE, "--password-file");
+                yield new RoleSettings.Gateway(
                         sqlPort,
                         httpPort,
                         clientPort,
                         getThreadCount(),
                         maxConnectionCount,
-                        access.readSecret(passwordFile, Secrets.PASSWORD_FILE, "--password-file"),
-                        archiveOptions.usesPasswordAsStandby(),
+                        password,
+                        archiveOptions.createStandbyPassword(password),
                         allowedOrigins);
+            }
         };
     }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.cli.options;
 
+import dev.lockstep.backup.RestorePoint;
+import dev.lockstep.gateway.access.AdministratorPassword;
 import com.google.common.collect.Maps;
 import dev.lockstep.cli.node.NodeCommand;
 import dev.lockstep.core.Pools;
@@ -58,9 +60,11 @@ public final class LocalClusterOptions {
         nodeOptions.put(name, value);
     }
 
-    /** Gives two workers to each of {@code pools} that the command line does not name. */
-    public void addPools(List<String> pools) {
-        pools.forEach(pool -> poolSizes.putIfAbsent(pool, 2));
+    /** Gives two workers to each pool of {@code point} that the command line does not name, and notes which password the cluster's own replaces. */
+    public void adoptRestorePoint(RestorePoint point) {
+        point.listPools().forEach(pool -> poolSizes.putIfAbsent(pool, 2));
+        addNodeOption(
+                LocalCluster.PASSWORD_NONCE_OPTION, Long.toString(AdministratorPassword.getNonce(point.decodeCatalog())));
     }
 
     public @Nullable ArchiveLocation findArchiveLocation() {

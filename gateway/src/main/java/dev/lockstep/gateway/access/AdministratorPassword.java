@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.access;
 
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
@@ -8,14 +9,32 @@ import java.util.Objects;
 
 /** The password with which the administrator logs in to a cluster whose catalog comes from an archive. */
 public final class AdministratorPassword {
+    private static final long ABSENT_NONCE = -1;
+
     private final String password;
+    private final @Nullable Long replacedNonce;
 
     public AdministratorPassword(String password) {
-        this.password = password;
+        this(password, null);
     }
 
-    /** Returns {@code catalog} at the same version, in which the administrator exists, is a superuser and has this password. */
+    /** @param replacedNonce unless null, only the password with this {@link #getNonce nonce} is replaced, so an ALTER USER ends {@code password} */
+    public AdministratorPassword(String password, @Nullable Long replacedNonce) {
+        this.password = password;
+        this.replacedNonce = replacedNonce;
+    }
+
+    /** Returns a number that changes whenever a statement sets the administrator's password. It is 0 in a new cluster. */
+    public static long getNonce(Catalog catalog) {
+        CatalogUser user = catalog.findUser(Gateway.SUPERUSER_NAME);
+        return user == null ? ABSENT_NONCE : user.passwordNonce();
+    }
+
+    /** Returns {@code catalog} at the same version, in which the administrator exists, is a superuser and has this password, unless that has ended. */
     public Catalog applyTo(Catalog catalog) {
+        if (replacedNonce != null && replacedNonce != getNonce(catalog)) {
+            return catalog;
+        }
         CatalogUser user = Objects.requireNonNullElseGet(
                 catalog.findUser(Gateway.SUPERUSER_NAME), () -> CatalogUser.createWithNonce(Gateway.SUPERUSER_NAME));
         // Keeping the salt and the nonces gives all gateways of a standby the same verifier, on which tokens depend.

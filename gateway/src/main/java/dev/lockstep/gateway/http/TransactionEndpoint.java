@@ -45,7 +45,7 @@ record TransactionEndpoint(Gateway gateway) {
                                 producerId, ProducerEpochs.parseId(requireNonNull(epoch)), firstSequence, null, reply);
         try {
             stream.setLoginVersion(principal.loginVersion());
-            Catalog catalog = gateway.fetchCatalog().join();
+            Catalog catalog = gateway.fetchStrictSnapshot().join().catalog();
             new TransactionUpload(gateway, principal, catalog, producerId, firstSequence, exchange.body, stream, reply)
                     .readLines();
             reply.awaitCompletion();

@@ -45,6 +45,7 @@ public final class NamedSnapshots implements SnapshotService {
     @Override
     public CompletableFuture<Optional<Creation>> createSnapshot(
             String name, @Nullable Duration retention, Runnable commitCheck) {
+        SnapshotCommit commit = new SnapshotCommit(context, commitCheck);
         CompletableFuture<ExportWriter> opened = new CompletableFuture<>();
         CompletableFuture<Optional<Creation>> result = EventLoopCalls.callOnEventLoop(
                 context.environment(),
@@ -59,7 +60,7 @@ public final class NamedSnapshots implements SnapshotService {
                                             context, threads, snapshot, LeaseTable.SNAPSHOT_PREFIX + name, List.of());
                                     exportCount++;
                                     opened.complete(writer);
-                                    return exportIfAbsent(name, retention, snapshot, writer, commitCheck);
+                                    return exportIfAbsent(name, retention, snapshot, writer, commit);
                                 })));
         result.whenComplete((_, _) -> opened.thenAcceptAsync(
                 writer -> {
@@ -76,7 +77,7 @@ public final class NamedSnapshots implements SnapshotService {
                 .thenComposeAsync(
                         leases -> {
                             Map<String, Lease> named =
-                                    Maps.filterKeys(leases, leaseName -> leaseName.split("/", 3)[2].equals(name));
+                                    Maps.filterKeys(leases, leaseName -> hasName(leaseName, name));
                             if (context.sequencer().getHistory().isStandby()
                                     && (named.isEmpty()
                                             || named.values().stream().anyMatch(Lease::isMirrored))) {
@@ -121,7 +122,20 @@ public final class NamedSnapshots implements SnapshotService {
 
     private CompletableFuture<Map<String, Lease>> listLeases() {
         return EventLoopCalls.callOnEventLoop(
-                context.environment(), () -> context.sequencer().listLeases(LeaseTable.SNAPSHOT_PREFIX));
+                context.environment(),
+                () -> context.sequencer().listLeases(LeaseTable.SNAPSHOT_PREFIX).thenCompose(this::confirmResult));
+    }
+
+    /** Returns {@code result} once no promotion of a synchronous standby can undo what has been read. */
+    private <T> CompletableFuture<T> confirmResult(T result) {
+        return context.sequencer()
+                .confirmPrimary()
+                .thenCompose(_ -> new SnapshotBarrier(context).awaitArchive())
+                .thenApply(_ -> result);
+    }
+
+    private static boolean hasName(String leaseName, String name) {
+        return leaseName.split("/", 3)[2].equals(name);
     }
 
     private static String formatLeaseName(long timestamp, String name) {
@@ -142,12 +156,12 @@ public final class NamedSnapshots implements SnapshotService {
 
     /** Checking the name under the write lease of that name keeps it unique. */
     private CompletableFuture<Optional<Creation>> exportIfAbsent(
-            String name, @Nullable Duration retention, Snapshot snapshot, ExportWriter writer, Runnable commitCheck) {
-        return writer.awaitLease().thenCompose(_ -> listSnapshots()).thenCompose(snapshots -> {
-            if (snapshots.stream().anyMatch(existing -> existing.name().equals(name))) {
-                return completedFuture(Optional.empty());
+            String name, @Nullable Duration retention, Snapshot snapshot, ExportWriter writer, SnapshotCommit commit) {
+        return writer.awaitLease().thenCompose(_ -> context.sequencer().listLeases(LeaseTable.SNAPSHOT_PREFIX)).thenCompose(leases -> {
+            if (leases.keySet().stream().anyMatch(leaseName -> hasName(leaseName, name))) {
+                return confirmResult(Optional.empty());
             }
-            if (snapshots.size() >= MAX_SNAPSHOT_COUNT) {
+            if (leases.size() >= MAX_SNAPSHOT_COUNT) {
                 throw LockstepException.format(
                         ErrorCode.LIMIT_EXCEEDED, "the cluster has the maximum of %d snapshots", MAX_SNAPSHOT_COUNT);
             }
@@ -155,7 +169,7 @@ public final class NamedSnapshots implements SnapshotService {
                     retention == null ? null : LongMath.saturatedAdd(snapshot.timestamp(), retention.toMillis());
             String leaseName = formatLeaseName(snapshot.timestamp(), name);
             return new SnapshotExport(context, snapshot, writer)
-                    .exportSnapshot(leaseName, expiryTimestamp, new SnapshotCommit(context, commitCheck))
+                    .exportSnapshot(leaseName, expiryTimestamp, commit)
                     .thenApply(Optional::of);
         });
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.snapshot;
 
+import dev.lockstep.sequencer.Standby;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
@@ -7,29 +8,32 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Commits a change of the named snapshots under the catalog that {@code commitCheck} has seen. Confined to the event loop. */
-record SnapshotCommit(ExportContext context, Runnable commitCheck) {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-    private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(10);
+/**
+ * Commits a change of the named snapshots under the catalog that {@code commitCheck} has seen. Confined to the event loop.
+ *
+ * @param requiresPrimary whether the change has begun in a primary, whose successor would lack one that follows the demotion
+ */
+record SnapshotCommit(ExportContext context, Runnable commitCheck, boolean requiresPrimary) {
+    SnapshotCommit(ExportContext context, Runnable commitCheck) {
+        this(context, commitCheck, !context.sequencer().getHistory().isStandby());
+    }
 
     /** Returns false if {@code update} needs blobs that are no longer retained. In the synchronous mode, waits for the archive. */
     CompletableFuture<Boolean> commitUpdate(LeaseUpdate update) {
         return attemptUpdate(update, -1)
-                .thenCompose(isCommitted -> !isCommitted
-                                || !context.sequencer().awaitsArchive()
-                                || context.sequencer().getHistory().isStandby()
-                        ? completedFuture(isCommitted)
-                        : reportUnknownOutcome(context.sequencer()
-                                .getStrictTimestamp()
-                                .thenCompose(strict -> awaitArchive(strict.timestamp(), ARCHIVE_TIMEOUT))));
+                .thenCompose(isCommitted -> isCommitted
+                        ? reportUnknownOutcome(new SnapshotBarrier(context).awaitArchive())
+                        : completedFuture(false));
     }
 
     private CompletableFuture<Boolean> attemptUpdate(LeaseUpdate update, long refusedVersion) {
         return context.catalogs().acquireStrictSnapshot().thenCompose(strict -> {
+            if (requiresPrimary && context.sequencer().getHistory().isStandby()) {
+                throw Standby.createWriteRefusal();
+            }
             long version = strict.catalog().getVersion();
             if (version == refusedVersion) {
                 return completedFuture(false);
@@ -37,7 +41,7 @@ record SnapshotCommit(ExportContext context, Runnable commitCheck) {
             commitCheck.run();
             // The refusal may be that of a repeated request.
             return context.sequencer()
-                    .updateLeasesAtVersion(version, update)
+                    .updateLeasesAtVersion(version, update, requiresPrimary)
                     .thenCompose(isCommitted -> isCommitted
                             ? completedFuture(true)
                             : reportUnknownOutcome(context.sequencer()
@@ -56,27 +60,6 @@ record SnapshotCommit(ExportContext context, Runnable commitCheck) {
                                 && leases.get(added.getKey())
                                         .roots()
                                         .equals(added.getValue().roots()));
-    }
-
-    /** A standby gets the snapshots from a base, not from the log. */
-    private CompletableFuture<Boolean> awaitArchive(long timestamp, Duration timeout) {
-        return context.sequencer()
-                .getClusterStatus()
-                .handle((status, failure) -> failure == null
-                        && status.archive() != null
-                        && status.archive().snapshotTimestamp() > timestamp)
-                .thenCompose(isArchived -> {
-                    if (isArchived) {
-                        return completedFuture(true);
-                    }
-                    if (timeout.isNegative()) {
-                        throw new LockstepException(
-                                ErrorCode.UNAVAILABLE, "the synchronous archive has no base with this change");
-                    }
-                    CompletableFuture<Boolean> delay = new CompletableFuture<>();
-                    context.environment().getScheduler().schedule(POLL_INTERVAL, () -> delay.complete(true));
-                    return delay.thenCompose(_ -> awaitArchive(timestamp, timeout.minus(POLL_INTERVAL)));
-                });
     }
 
     private static CompletableFuture<Boolean> reportUnknownOutcome(CompletableFuture<Boolean> step) {

@@ -23,7 +23,10 @@ public final class ArchiveBarrier {
     /** No client waits longer for one response. */
     private static final long WAITER_TIMEOUT_MILLIS = 30_000;
 
-    private record Waiter(long timestamp, long startMillis, CompletableFuture<Boolean> release) {}
+    /** The higher bits of a state's id are the term. */
+    private static final int STATE_COUNT_BITS = 40;
+
+    private record Waiter(long timestamp, long stateId, long startMillis, CompletableFuture<Boolean> release) {}
 
     private final Clock clock;
     private final SequencerState state;
@@ -31,8 +34,11 @@ public final class ArchiveBarrier {
     private final List<Waiter> waiters = new ArrayList<>();
     private boolean isConfigured;
     private long archivedTimestamp;
+    private long lastStateId;
+    private long confirmedStateId;
 
-    ArchiveBarrier(Clock clock, SequencerState state) {
+    ArchiveBarrier(Clock clock, SequencerState state, int term) {
+        this.lastStateId = (long) term << STATE_COUNT_BITS;
         this.clock = clock;
         this.state = state;
         this.termStartTimestamp = state.getLatestTimestamp();
@@ -49,24 +55,44 @@ public final class ArchiveBarrier {
 
     /** The result never completes if the archive stalls. */
     public CompletableFuture<?> awaitTimestamp(long timestamp) {
-        if (!isActive() || timestamp <= archivedTimestamp) {
-            return completedFuture(true);
-        }
-        waiters.add(new Waiter(timestamp, clock.getMonotonicMillis(), new CompletableFuture<>()));
-        return waiters.getLast().release;
+        return awaitProgress(timestamp, 0);
+    }
+
+    /** Completes once the archive has been found without a fence after this call. That needs no timestamp, since the log may be paused. */
+    public CompletableFuture<?> confirmPrimary() {
+        return state.getHistory().isStandby() ? completedFuture(true) : awaitProgress(0, lastStateId + 1);
+    }
+
+    /** Returns the id of the next cluster state that a writer of the archive gets. */
+    public long issueStateId() {
+        return ++lastStateId;
     }
 
     public void recordProgress(@Nullable ArchiveStatus status) {
-        if (status != null
-                && status.binding().equals(state.getArchiveBinding())
-                && status.archivedTimestamp() > archivedTimestamp) {
-            archivedTimestamp = Math.min(status.archivedTimestamp(), state.getLatestTimestamp());
-            List<Waiter> released = waiters.stream()
-                    .filter(waiter -> waiter.timestamp <= archivedTimestamp)
-                    .toList();
-            waiters.removeIf(waiter -> waiter.timestamp <= archivedTimestamp);
-            released.forEach(waiter -> waiter.release.complete(true));
+        if (status == null || !status.binding().equals(state.getArchiveBinding())) {
+            return;
         }
+        archivedTimestamp =
+                Math.max(archivedTimestamp, Math.min(status.archivedTimestamp(), state.getLatestTimestamp()));
+        if (status.confirmedStateId() <= lastStateId) {
+            confirmedStateId = Math.max(confirmedStateId, status.confirmedStateId());
+        }
+        List<Waiter> released = waiters.stream().filter(this::isReleased).toList();
+        waiters.removeIf(this::isReleased);
+        released.forEach(waiter -> waiter.release.complete(true));
+    }
+
+    private CompletableFuture<?> awaitProgress(long timestamp, long stateId) {
+        Waiter waiter = new Waiter(timestamp, stateId, clock.getMonotonicMillis(), new CompletableFuture<>());
+        if (!isActive() || isReleased(waiter)) {
+            return completedFuture(true);
+        }
+        waiters.add(waiter);
+        return waiter.release;
+    }
+
+    private boolean isReleased(Waiter waiter) {
+        return waiter.timestamp <= archivedTimestamp && waiter.stateId <= confirmedStateId;
     }
 
     /** Drops overdue waiters, and returns the change of the mode that is due. */

@@ -82,9 +82,10 @@ public final class ArchiveExport {
                                 state.getLogSummary().firstTimestamp()));
     }
 
-    public ClusterState handleReport(Report report) {
+    public ClusterState handleReport(Report report, long stateId) {
         reportMillisByOwner.put(report.owner(), clock.getMonotonicMillis());
         return new ClusterState(
+                stateId,
                 report.status() != null && electProcess(report.processId(), report.status()),
                 state.getLogView(),
                 state.getHistory(),
@@ -171,6 +172,7 @@ public final class ArchiveExport {
                     status.binding(),
                     status.archivedTimestamp(),
                     status.snapshotTimestamp(),
+                    status.confirmedStateId(),
                     status.gap(),
                     reported.error() != null ? reported.error() : status.error());
         }

@@ -77,7 +77,7 @@ public final class Leadership {
         Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
         this.issuer = new TimestampIssuer(messenger, configuration, replica, state, followers, pacer);
         this.archiveExport = new ArchiveExport(environment, state);
-        this.archiveBarrier = new ArchiveBarrier(environment.getClock(), state);
+        this.archiveBarrier = new ArchiveBarrier(environment.getClock(), state, term);
         this.archiveImport = new ArchiveImport(this, replica, state, followers, configuration.retention());
         this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);
         environment.getScheduler().execute(issuer::issueWhenDue);

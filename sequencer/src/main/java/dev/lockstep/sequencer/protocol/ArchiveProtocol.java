@@ -30,8 +30,12 @@ public final class ArchiveProtocol {
     public record Report(
             String owner, long processId, @Nullable ArchiveStatus status) {}
 
-    /** @param isElected whether the sender is the one process that should write or follow the continuous archive */
+    /**
+     * @param id exceeds that of each earlier state
+     * @param isElected whether the sender is the one process that should write or follow the continuous archive
+     */
     public record ClusterState(
+            long id,
             boolean isElected,
             LogView logView,
             ClusterHistory history,

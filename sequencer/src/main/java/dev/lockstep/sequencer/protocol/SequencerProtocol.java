@@ -230,6 +230,8 @@ public final class SequencerProtocol {
     /** The interval at which a follower of the records renews its lease. */
     public static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofMillis(500);
 
+    public static final RpcType<Empty, Empty> CONFIRM_PRIMARY = RpcType.of(910, Lane.LIVE, Empty.class, Empty.class);
+
     /** The request is a catalog version. */
     public static final RpcType<Long, BarrierTimestamp> GET_BARRIER =
             RpcType.of(622, Lane.LIVE, Long.class, BarrierTimestamp.class);

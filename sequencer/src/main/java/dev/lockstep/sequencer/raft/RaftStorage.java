@@ -77,7 +77,14 @@ final class RaftStorage {
     private boolean isRewriteNeeded = true;
     private boolean isWriting;
     private boolean isFailing;
-    private int installingSnapshotCount;
+    private boolean hasLogWriteFailed;
+    private boolean isWritingSnapshot;
+    private long snapshotCount;
+    private long durableSnapshotCount;
+
+    /** The log is not written until this many snapshots are durable, since it lacks entries that the last of them covers. */
+    private long requiredSnapshotCount;
+
     private long syncMillis;
 
     private RaftStorage(Environment environment, boolean hasPeers) {
@@ -203,16 +210,19 @@ final class RaftStorage {
         appendFrame(new Truncation(firstIndex));
     }
 
-    /** Saves a snapshot. One that only summarizes the local log delays nothing; one whose entries the log lacks delays all changes. */
+    /**
+     * Saves a snapshot. One that only summarizes the local log delays nothing; one whose entries the log lacks delays all changes. A log
+     * that cannot be written gives up the covered entries, which would otherwise fill the heap.
+     */
     void saveSnapshot(Snapshot next) {
         Entry last = entries.get(next.position().index());
-        boolean isInstalled = last == null || last.term() != next.position().term();
         snapshot = next;
-        if (isInstalled) {
-            installingSnapshotCount++;
-            recordChange();
+        snapshotCount++;
+        if (last == null || last.term() != next.position().term() || hasLogWriteFailed) {
+            requiredSnapshotCount = snapshotCount;
+            discardCoveredEntries(next);
         }
-        writeSnapshot(isInstalled);
+        writeSnapshot();
     }
 
     /** Runs {@code action} once the changes so far are durable, or drops it if the disk is far behind. */
@@ -286,17 +296,32 @@ final class RaftStorage {
         return snapshot == null ? LogPosition.EMPTY : snapshot.position();
     }
 
-    private void writeSnapshot(boolean isInstalled) {
+    /** Writes the newest snapshot, unless a write or its retry is under way. */
+    private void writeSnapshot() {
+        if (isWritingSnapshot || durableSnapshotCount == snapshotCount) {
+            return;
+        }
+        isWritingSnapshot = true;
+        long writtenSnapshotCount = snapshotCount;
         Snapshot written = requireNonNull(snapshot);
         environment.whenComplete(
                 disk.replace(SNAPSHOT_FILE, RaftFileFormat.encodeSnapshot(written), Lane.BULK),
                 _ -> {
-                    entries.headMap(written.position().index(), true).clear();
-                    installingSnapshotCount -= isInstalled ? 1 : 0;
-                    isRewriteNeeded = true;
-                    recordChange();
+                    isWritingSnapshot = false;
+                    durableSnapshotCount = writtenSnapshotCount;
+                    discardCoveredEntries(written);
+                    writeSnapshot();
                 },
-                failure -> scheduleRetry(failure, () -> writeSnapshot(isInstalled)));
+                failure -> scheduleRetry(failure, () -> {
+                    isWritingSnapshot = false;
+                    writeSnapshot();
+                }));
+    }
+
+    private void discardCoveredEntries(Snapshot covering) {
+        entries.headMap(covering.position().index(), true).clear();
+        isRewriteNeeded = true;
+        recordChange();
     }
 
     private void appendFrame(Frame frame) {
@@ -312,7 +337,7 @@ final class RaftStorage {
     }
 
     private void writeChanges() {
-        if (isWriting || installingSnapshotCount > 0 || durableChangeCount == changeCount) {
+        if (isWriting || durableSnapshotCount < requiredSnapshotCount || durableChangeCount == changeCount) {
             return;
         }
         isWriting = true;
@@ -323,6 +348,7 @@ final class RaftStorage {
         isRewriteNeeded = false;
         environment.whenComplete(write, _ -> finishWrite(writtenChangeCount, startMillis), failure -> {
             isRewriteNeeded = true;
+            hasLogWriteFailed = true;
             scheduleRetry(failure, () -> {
                 isWriting = false;
                 writeChanges();
@@ -353,6 +379,7 @@ final class RaftStorage {
     private void finishWrite(long writtenChangeCount, long startMillis) {
         isWriting = false;
         isFailing = false;
+        hasLogWriteFailed = false;
         syncMillis = (syncMillis + environment.getClock().getMonotonicMillis() - startMillis) / 2;
         durableChangeCount = writtenChangeCount;
         while (!waiters.isEmpty() && waiters.getFirst().changeCount() <= durableChangeCount) {

@@ -303,7 +303,7 @@ final class ProducerTable {
                                     .toList())));
         }
         encodedPages = List.copyOf(parts);
-        if (!retiredPrefixes.isEmpty() || !fencedStreamIds.isEmpty()) {
+        if (!retiredPrefixes.isEmpty() || !fencedStreamIds.isEmpty() || reservesConnectorIds) {
             parts.add(SnapshotPart.CODEC.encode(new ProducerFences(
                     List.copyOf(retiredPrefixes), fencedStreamIds.toLongArray(), reservesConnectorIds)));
         }

@@ -370,8 +370,9 @@ public final class SequencerState implements ReplicatedStateMachine {
                         && history.incarnationId() == incarnationId
                         && leases.hashSnapshots() == expectedHash
                         && leases.applyUpdate(update, records.getTruncatedTimestamp());
-            case Command.UpdateLeasesAtVersion(long catalogVersion, LeaseUpdate update) ->
+            case Command.UpdateLeasesAtVersion(long catalogVersion, LeaseUpdate update, boolean requiresPrimary) ->
                 catalogs.getNewest().version() == catalogVersion
+                        && !(requiresPrimary && history.isStandby())
                         && leases.applyUpdate(update, records.getTruncatedTimestamp());
             case Command.OpenWriter open -> leases.openWriter(open.request());
             case Command.BeginEpoch epoch -> beginEpoch(epoch);

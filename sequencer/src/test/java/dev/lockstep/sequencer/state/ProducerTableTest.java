@@ -333,6 +333,7 @@ class ProducerTableTest {
                 .isEqualTo("limit_exceeded");
         assertThat(table.needsConnectorReserve()).isTrue();
         table.reserveConnectorIds();
+        restoreFromSnapshot();
         assertThat(submitEntry("connector-1", 1, 7, false)).isNotEqualTo("limit_exceeded");
         assertThat(table.getLastSequence("connector-1")).isEqualTo(1);
     }

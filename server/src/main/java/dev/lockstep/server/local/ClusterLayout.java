@@ -1,5 +1,6 @@
 package dev.lockstep.server.local;
 
+import dev.lockstep.plan.catalog.CatalogUser;
 import com.google.common.collect.Maps;
 import dev.lockstep.sequencer.NodeRole;
 import java.util.List;
@@ -39,6 +40,11 @@ record ClusterLayout(
                 nextIndexes,
                 nodes.stream().filter(node -> !removed.contains(node)).toList(),
                 nodeOptions);
+    }
+
+    long getReplacedPasswordNonce() {
+        String nonce = nodeOptions.get(LocalCluster.PASSWORD_NONCE_OPTION);
+        return nonce == null ? CatalogUser.NO_NONCE : Long.parseLong(nonce);
     }
 
     ClusterLayout withoutOption(String name) {

@@ -1,5 +1,6 @@
 package dev.lockstep.server.local;
 
+import dev.lockstep.gateway.access.AdministratorPassword;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Streams;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster {
     /** The node option of a cluster whose restore has not ended. */
     public static final String RESTORE_OPTION = "await-restore";
+
+    /** The node option with the nonce of the administrator's password that the directory's {@code password} file replaces in a standby. */
+    public static final String PASSWORD_NONCE_OPTION = "standby-password-nonce";
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
@@ -164,6 +168,12 @@ public final class LocalCluster {
     /** Returns the remembered options of the nodes, or none if the directory holds no cluster. */
     public Map<String, String> readNodeOptions() throws IOException {
         return directory.hasLayout() ? directory.readLayout().nodeOptions() : Map.of();
+    }
+
+    /** Returns the password that the administrator has in this cluster as a standby, and keeps at its promotion. */
+    public AdministratorPassword readStandbyPassword() throws IOException {
+        return new AdministratorPassword(
+                Secrets.readSecret(directory.getPasswordFile()), directory.readLayout().getReplacedPasswordNonce());
     }
 
     /** Kills every node. A node keeps nothing in memory that it has promised to keep, so none needs a shutdown. */

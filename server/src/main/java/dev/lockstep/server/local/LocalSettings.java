@@ -81,6 +81,7 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout, boolean h
         if (ports != null) {
             options.put("password-file", directory.getPasswordFile().toString());
             options.put("standby-password", "true");
+            options.put(LocalCluster.PASSWORD_NONCE_OPTION, Long.toString(layout.getReplacedPasswordNonce()));
             options.put("sql-port", Integer.toString(ports.sql()));
             options.put("http-port", Integer.toString(ports.http()));
             options.put("client-port", Integer.toString(ports.client()));

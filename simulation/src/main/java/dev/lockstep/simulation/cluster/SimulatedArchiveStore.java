@@ -25,6 +25,7 @@ public final class SimulatedArchiveStore {
     private final String locationName;
     private Predicate<Address> isUnmountedOn = _ -> false;
     private double failureProbability;
+    private @Nullable String refusedPrefix;
     private long capacityBytes = Long.MAX_VALUE;
     private Predicate<Address> isUnreachableFrom = _ -> false;
 
@@ -44,6 +45,11 @@ public final class SimulatedArchiveStore {
 
     public void setFailureProbability(double probability) {
         failureProbability = probability;
+    }
+
+    /** Refuses to create the objects whose names start with {@code prefix}, or with null none. */
+    public void setRefusedPrefix(@Nullable String prefix) {
+        refusedPrefix = prefix;
     }
 
     public long getUsedBytes() {
@@ -87,6 +93,9 @@ public final class SimulatedArchiveStore {
 
         @Override
         public boolean createObject(String name, byte[] bytes) throws IOException {
+            if (refusedPrefix != null && name.startsWith(refusedPrefix)) {
+                throw new IOException("Permission denied");
+            }
             checkSpace(bytes);
             return sendRequest(() -> selectObjects().putIfAbsent(name, bytes) == null);
         }

@@ -90,6 +90,13 @@ public final class EngineCluster {
         return getGateway(nodes.get(simulation.getRandom().nextInt(nodes.size())));
     }
 
+    /** Restarts the workers with this limit instead of random ones. */
+    public void setMaxJoinPairs(long limit) {
+        workerLimits.setMaxJoinPairs(limit);
+        cluster.getNodes(NodeRole.WORKER).forEach(SimulatedNode::kill);
+        cluster.getNodes(NodeRole.WORKER).forEach(SimulatedNode::start);
+    }
+
     WorkerLimits getWorkerLimits() {
         return workerLimits;
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.lockstep.dataflow.runtime.ResourceLimits;
@@ -20,15 +21,20 @@ final class WorkerLimits {
     private final Duration observationWindow;
     private final Map<Address, Long> maxJoinPairs = new HashMap<>();
     private final Map<Address, Long> lastFailureMillis = new HashMap<>();
+    private @Nullable Long fixedMaxJoinPairs;
 
     WorkerLimits(Simulation simulation, Duration observationWindow) {
         this.simulation = simulation;
         this.observationWindow = observationWindow;
     }
 
+    void setMaxJoinPairs(long limit) {
+        fixedMaxJoinPairs = limit;
+    }
+
     /** Returns another limit at each start of {@code worker}. Only {@link BankRelation#PAIRS} can exceed it. */
     ResourceLimits chooseLimits(Address worker) {
-        long limit = 32L << simulation.getRandom().nextInt(5);
+        long limit = fixedMaxJoinPairs != null ? fixedMaxJoinPairs : 32L << simulation.getRandom().nextInt(5);
         maxJoinPairs.put(worker, limit);
         return new ResourceLimits(Long.MAX_VALUE, limit, Long.MAX_VALUE);
     }
