@@ -14,6 +14,7 @@ Independent model-run tests listed these from reading the code or from one obser
 | Memory pressure frees a dropped table early, which ends its `AS OF` within the window | The shard then answers `timestamp_compacted`, and the gateway has the table replayed from a checkpoint | On a real cluster, dropping 5,000 views advanced the same drop horizon. Two dropped tables, one keyless, were then replayed and had the right rows. Not run with an exhausted memory budget |
 | An `EXTENSION` join in a pool that skips timestamps reads a table that is ahead | It reads the table only for a change of its index. The index emits when it is flushed, and by then the scans have passed on all deferred deltas, so the join has had every row that it finds | `RandomPlanTest.matchesFromScratchEvaluationAfterSkippedTimestamps` |
 | A Kafka source with an idle partition whose last record has expired stops at a gap after a switchover | The new primary verifies the offset in the old incarnation's consumer group. Only a deletion during the switchover itself is a gap, as during any disconnection | A real switchover and a later reconnection continued; `SavedGapTest.continuesInAnotherIncarnationAfterARecordedDeletion` |
+| A corrupt newest segment stops the continuous archive | It does, once the archiver restarts, and must: that segment may be a promoted standby's fence. The status names the object and the remedy, a new location | `ArchiveBindingTest.reportsCorruptNewestSegmentAndContinuesInNewLocation` |
 
 ## Real, but left unchanged
 

@@ -1,16 +1,16 @@
 package dev.lockstep.backup;
 
-import dev.lockstep.sequencer.state.SequencerState;
-import dev.lockstep.backup.archive.Base;
-import java.util.Set;
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.ArchiveIdentity;
+import dev.lockstep.backup.archive.Base;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
 import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.sequencer.state.SequencerState;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a location may be a cluster's continuous archive, and stores that in both. */

@@ -1,6 +1,5 @@
 package dev.lockstep.backup;
 
-import java.util.stream.LongStream;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Collects from segments what the coordinators decided about the timestamps through {@code endTimestamp}, also after that. */
@@ -108,7 +108,8 @@ final class PoolHistory {
 
     /** Adds the failures to a running standby whose log ends at {@code latestTimestamp}. Returns false after a concurrent change. */
     boolean importFailures(ClusterConnection cluster, long latestTimestamp) {
-        return failuresByPoolAndId.rowKeySet().stream().allMatch(pool -> importFailures(cluster, pool, latestTimestamp));
+        return failuresByPoolAndId.rowKeySet().stream()
+                .allMatch(pool -> importFailures(cluster, pool, latestTimestamp));
     }
 
     private boolean importFailures(ClusterConnection cluster, String pool, long latestTimestamp) {

@@ -1,9 +1,5 @@
 package dev.lockstep.backup;
 
-import dev.lockstep.plan.catalog.CatalogCodec;
-import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.sequencer.StoredCatalog;
-import dev.lockstep.sequencer.CatalogUpdate;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.backup.archive.Archive;
@@ -16,9 +12,13 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.Standby;
+import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.state.Command;

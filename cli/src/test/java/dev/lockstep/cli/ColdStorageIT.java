@@ -1,10 +1,10 @@
 package dev.lockstep.cli;
 
-import dev.lockstep.server.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
+import dev.lockstep.server.local.LocalCluster;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;

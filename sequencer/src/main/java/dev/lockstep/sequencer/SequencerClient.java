@@ -419,7 +419,8 @@ public final class SequencerClient {
     }
 
     /** Returns false if {@code update} is refused, or the newest catalog does not have {@code catalogVersion}. An earlier copy of the request may have applied. */
-    public CompletableFuture<Boolean> updateLeasesAtVersion(long catalogVersion, LeaseUpdate update, boolean requiresPrimary) {
+    public CompletableFuture<Boolean> updateLeasesAtVersion(
+            long catalogVersion, LeaseUpdate update, boolean requiresPrimary) {
         return channel.call(
                 SequencerProtocol.UPDATE_LEASES_AT_VERSION,
                 () -> new Command.UpdateLeasesAtVersion(catalogVersion, update, requiresPrimary),

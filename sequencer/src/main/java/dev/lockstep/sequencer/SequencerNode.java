@@ -448,7 +448,8 @@ public final class SequencerNode {
     private void registerArchiveHandlers() {
         serve(ArchiveProtocol.REPORT, (leader, report) -> {
             leader.getArchiveBarrier().recordProgress(report.status());
-            return leader.readLinearizably(() -> leader.getArchiveExport().handleReport(report, leader.getArchiveBarrier().issueStateId()));
+            return leader.readLinearizably(() -> leader.getArchiveExport()
+                    .handleReport(report, leader.getArchiveBarrier().issueStateId()));
         });
         serve(
                 ArchiveProtocol.EXPORT_RECORDS,

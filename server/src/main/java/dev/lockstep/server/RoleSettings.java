@@ -1,7 +1,7 @@
 package dev.lockstep.server;
 
-import dev.lockstep.gateway.access.AdministratorPassword;
 import dev.lockstep.backup.ArchiveSettings;
+import dev.lockstep.gateway.access.AdministratorPassword;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.storage.cold.ColdStorageSettings;

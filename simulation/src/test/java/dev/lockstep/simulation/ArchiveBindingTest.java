@@ -1,32 +1,32 @@
 package dev.lockstep.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.lockstep.backup.Switchover;
-import dev.lockstep.sequencer.state.Command;
-import dev.lockstep.sequencer.ProducerEpoch;
-import dev.lockstep.sequencer.LogExcerpt;
-import dev.lockstep.sequencer.SequencerClient;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import dev.lockstep.storage.LeaseTable;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.backup.SealCheck;
+import dev.lockstep.backup.Switchover;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.query.SnapshotService;
+import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.sequencer.ProducerEpoch;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
+import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -230,7 +230,9 @@ class ArchiveBindingTest extends ArchiveFixture {
                 workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
         LeaseTable leases = cluster.getSequencers().getFirst().getLeases();
         CompletableFuture<?> creation = snapshots.createSnapshot("closing", null, () -> {});
-        simulation.runUntil(() -> leases.findLeases("export/").keySet().stream().anyMatch(name -> name.contains("closing")), TIMEOUT);
+        simulation.runUntil(
+                () -> leases.findLeases("export/").keySet().stream().anyMatch(name -> name.contains("closing")),
+                TIMEOUT);
 
         gateway.pause();
         tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
@@ -246,12 +248,18 @@ class ArchiveBindingTest extends ArchiveFixture {
         tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
         restartSequencer(true);
         SequencerClient client = startSequencerClient();
-        simulation.runUntilComplete(client.openProducerEpoch(new Command.OpenProducerEpoch("desk/job", 7, ProducerEpoch.NO_ID, 1L)), TIMEOUT);
+        simulation.runUntilComplete(
+                client.openProducerEpoch(new Command.OpenProducerEpoch("desk/job", 7, ProducerEpoch.NO_ID, 1L)),
+                TIMEOUT);
 
         simulation.runUntilComplete(client.retireProducers("desk/"), TIMEOUT);
 
         assertThat(tools.openArchive().getSegments().listNumbers())
-                .flatMap(number -> tools.openArchive().getSegments().readObject(number).excerpt().retirements())
+                .flatMap(number -> tools.openArchive()
+                        .getSegments()
+                        .readObject(number)
+                        .excerpt()
+                        .retirements())
                 .map(LogExcerpt.Retirement::prefix)
                 .contains("desk/");
     }

@@ -1,10 +1,5 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.sequencer.protocol.ArchiveProtocol;
-import java.util.function.UnaryOperator;
-import dev.lockstep.query.SnapshotService;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,10 +12,12 @@ import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.ObjectSeries;
 import dev.lockstep.core.Pools;
+import dev.lockstep.query.SnapshotService;
 import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.Standby;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.storage.BlobRanges;
@@ -38,8 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What stays restorable while bases expire, are damaged, or come from another cluster. */
 class ArchiveRetentionTest extends ArchiveFixture {

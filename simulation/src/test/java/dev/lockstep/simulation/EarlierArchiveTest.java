@@ -1,7 +1,5 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
-import dev.lockstep.transport.simulation.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.backup.RestorePoint;
@@ -13,10 +11,12 @@ import dev.lockstep.query.SnapshotService;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.simulation.cluster.BackupTools;
+import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
+import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,18 +1,15 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.lockstep.sequencer.SequencerClient;
-import dev.lockstep.query.SnapshotService;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.SnapshotService;
 import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
@@ -22,7 +19,10 @@ import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of a cluster whose log has stopped, while another cluster's may have continued. */
 class StalledLogReadTest extends ArchiveFixture {

@@ -1,15 +1,13 @@
 package dev.lockstep.simulation;
 
-import java.util.function.LongUnaryOperator;
-import dev.lockstep.change.ChangeSegmentBuilder;
-import dev.lockstep.change.ChangeShape;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.backup.Backup;
 import dev.lockstep.backup.Restore;
 import dev.lockstep.backup.RestorePoint;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.ChangeShape;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.sequencer.NodeRole;
@@ -25,7 +23,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -53,7 +53,8 @@ public final class PromoteCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         LocalCluster cluster = target.findLocalCluster();
-        UnaryOperator<Catalog> catalogEditor = cluster == null ? UnaryOperator.identity() : cluster.readStandbyPassword()::applyTo;
+        UnaryOperator<Catalog> catalogEditor =
+                cluster == null ? UnaryOperator.identity() : cluster.readStandbyPassword()::applyTo;
         ClusterAccess access = target.createAccess();
         try (NodeEnvironment environment = access.startToolEnvironment()) {
             ClusterConnection connection = access.connect(environment);

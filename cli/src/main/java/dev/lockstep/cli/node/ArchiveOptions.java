@@ -1,12 +1,12 @@
 package dev.lockstep.cli.node;
 
-import dev.lockstep.server.local.LocalCluster;
-import dev.lockstep.gateway.access.AdministratorPassword;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.backup.ArchiveSettings;
+import dev.lockstep.gateway.access.AdministratorPassword;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.server.RoleSettings;
+import dev.lockstep.server.local.LocalCluster;
 import dev.lockstep.storage.archive.ArchiveLocation;
 import dev.lockstep.storage.cold.ColdStorageSettings;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.lockstep.cli.options;
 
-import dev.lockstep.backup.RestorePoint;
-import dev.lockstep.gateway.access.AdministratorPassword;
 import com.google.common.collect.Maps;
+import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.cli.node.NodeCommand;
 import dev.lockstep.core.Pools;
+import dev.lockstep.gateway.access.AdministratorPassword;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.local.LocalCluster;
 import dev.lockstep.storage.archive.ArchiveLocation;
@@ -64,7 +64,8 @@ public final class LocalClusterOptions {
     public void adoptRestorePoint(RestorePoint point) {
         point.listPools().forEach(pool -> poolSizes.putIfAbsent(pool, 2));
         addNodeOption(
-                LocalCluster.PASSWORD_NONCE_OPTION, Long.toString(AdministratorPassword.getNonce(point.decodeCatalog())));
+                LocalCluster.PASSWORD_NONCE_OPTION,
+                Long.toString(AdministratorPassword.getNonce(point.decodeCatalog())));
     }
 
     public @Nullable ArchiveLocation findArchiveLocation() {

@@ -1,11 +1,11 @@
 package dev.lockstep.gateway.access;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.ScramVerifier;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The password with which the administrator logs in to a cluster whose catalog comes from an archive. */
 public final class AdministratorPassword {

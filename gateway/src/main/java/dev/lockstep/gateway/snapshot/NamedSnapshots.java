@@ -76,8 +76,7 @@ public final class NamedSnapshots implements SnapshotService {
         return listLeases()
                 .thenComposeAsync(
                         leases -> {
-                            Map<String, Lease> named =
-                                    Maps.filterKeys(leases, leaseName -> hasName(leaseName, name));
+                            Map<String, Lease> named = Maps.filterKeys(leases, leaseName -> hasName(leaseName, name));
                             if (context.sequencer().getHistory().isStandby()
                                     && (named.isEmpty()
                                             || named.values().stream().anyMatch(Lease::isMirrored))) {
@@ -157,21 +156,26 @@ public final class NamedSnapshots implements SnapshotService {
     /** Checking the name under the write lease of that name keeps it unique. */
     private CompletableFuture<Optional<Creation>> exportIfAbsent(
             String name, @Nullable Duration retention, Snapshot snapshot, ExportWriter writer, SnapshotCommit commit) {
-        return writer.awaitLease().thenCompose(_ -> context.sequencer().listLeases(LeaseTable.SNAPSHOT_PREFIX)).thenCompose(leases -> {
-            if (leases.keySet().stream().anyMatch(leaseName -> hasName(leaseName, name))) {
-                return confirmResult(Optional.empty());
-            }
-            if (leases.size() >= MAX_SNAPSHOT_COUNT) {
-                throw LockstepException.format(
-                        ErrorCode.LIMIT_EXCEEDED, "the cluster has the maximum of %d snapshots", MAX_SNAPSHOT_COUNT);
-            }
-            Long expiryTimestamp =
-                    retention == null ? null : LongMath.saturatedAdd(snapshot.timestamp(), retention.toMillis());
-            String leaseName = formatLeaseName(snapshot.timestamp(), name);
-            return new SnapshotExport(context, snapshot, writer)
-                    .exportSnapshot(leaseName, expiryTimestamp, commit)
-                    .thenApply(Optional::of);
-        });
+        return writer.awaitLease()
+                .thenCompose(_ -> context.sequencer().listLeases(LeaseTable.SNAPSHOT_PREFIX))
+                .thenCompose(leases -> {
+                    if (leases.keySet().stream().anyMatch(leaseName -> hasName(leaseName, name))) {
+                        return confirmResult(Optional.empty());
+                    }
+                    if (leases.size() >= MAX_SNAPSHOT_COUNT) {
+                        throw LockstepException.format(
+                                ErrorCode.LIMIT_EXCEEDED,
+                                "the cluster has the maximum of %d snapshots",
+                                MAX_SNAPSHOT_COUNT);
+                    }
+                    Long expiryTimestamp = retention == null
+                            ? null
+                            : LongMath.saturatedAdd(snapshot.timestamp(), retention.toMillis());
+                    String leaseName = formatLeaseName(snapshot.timestamp(), name);
+                    return new SnapshotExport(context, snapshot, writer)
+                            .exportSnapshot(leaseName, expiryTimestamp, commit)
+                            .thenApply(Optional::of);
+                });
     }
 
     private CompletableFuture<Snapshot> openSnapshot(long timestamp, ExportManifest manifest) {

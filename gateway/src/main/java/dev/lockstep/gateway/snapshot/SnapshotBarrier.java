@@ -26,14 +26,16 @@ record SnapshotBarrier(ExportContext context) {
         return context.sequencer()
                 .getClusterStatus()
                 .handle((status, failure) -> failure == null
-                        && (status.isStandby() || (status.archive() != null && status.archive().snapshotTimestamp() > timestamp)))
+                        && (status.isStandby()
+                                || (status.archive() != null && status.archive().snapshotTimestamp() > timestamp)))
                 .thenCompose(isArchived -> {
                     if (isArchived) {
                         return completedFuture(true);
                     }
                     if (timeout.isNegative()) {
                         throw new LockstepException(
-                                ErrorCode.UNAVAILABLE, "the synchronous archive has no base with the last change of the snapshots");
+                                ErrorCode.UNAVAILABLE,
+                                "the synchronous archive has no base with the last change of the snapshots");
                     }
                     CompletableFuture<Boolean> delay = new CompletableFuture<>();
                     context.environment().getScheduler().schedule(POLL_INTERVAL, () -> delay.complete(true));

@@ -1,10 +1,10 @@
 package dev.lockstep.gateway.snapshot;
 
-import dev.lockstep.sequencer.Standby;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;

@@ -83,7 +83,10 @@ public sealed interface Command {
 
     /** Like {@link UpdateLeases}, if the newest catalog has {@code catalogVersion}. */
     @Tag(664)
-    record UpdateLeasesAtVersion(long catalogVersion, LeaseUpdate update, @Tag(910) boolean requiresPrimary) implements Command {}
+    record UpdateLeasesAtVersion(
+            long catalogVersion,
+            LeaseUpdate update,
+            @Tag(910) boolean requiresPrimary) implements Command {}
 
     /** See {@link LeaseTable#openWriter}. */
     @Tag(161)

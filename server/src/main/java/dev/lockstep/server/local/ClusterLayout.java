@@ -1,7 +1,7 @@
 package dev.lockstep.server.local;
 
-import dev.lockstep.plan.catalog.CatalogUser;
 import com.google.common.collect.Maps;
+import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.sequencer.NodeRole;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.lockstep.server.local;
 
-import dev.lockstep.gateway.access.AdministratorPassword;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Streams;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.access.AdministratorPassword;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.AdminClient;
 import dev.lockstep.server.ClusterAccess;
@@ -173,7 +173,8 @@ public final class LocalCluster {
     /** Returns the password that the administrator has in this cluster as a standby, and keeps at its promotion. */
     public AdministratorPassword readStandbyPassword() throws IOException {
         return new AdministratorPassword(
-                Secrets.readSecret(directory.getPasswordFile()), directory.readLayout().getReplacedPasswordNonce());
+                Secrets.readSecret(directory.getPasswordFile()),
+                directory.readLayout().getReplacedPasswordNonce());
     }
 
     /** Kills every node. A node keeps nothing in memory that it has promised to keep, so none needs a shutdown. */

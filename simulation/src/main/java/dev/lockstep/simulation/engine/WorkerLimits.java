@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.engine;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.lockstep.dataflow.runtime.ResourceLimits;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the workers' limits, and observes when a view exceeds them, independently of the coordinator's classification. */
 final class WorkerLimits {
@@ -34,7 +34,9 @@ final class WorkerLimits {
 
     /** Returns another limit at each start of {@code worker}. Only {@link BankRelation#PAIRS} can exceed it. */
     ResourceLimits chooseLimits(Address worker) {
-        long limit = fixedMaxJoinPairs != null ? fixedMaxJoinPairs : 32L << simulation.getRandom().nextInt(5);
+        long limit = fixedMaxJoinPairs != null
+                ? fixedMaxJoinPairs
+                : 32L << simulation.getRandom().nextInt(5);
         maxJoinPairs.put(worker, limit);
         return new ResourceLimits(Long.MAX_VALUE, limit, Long.MAX_VALUE);
     }
