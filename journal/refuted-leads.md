@@ -15,6 +15,7 @@ Independent model-run tests listed these from reading the code or from one obser
 | An `EXTENSION` join in a pool that skips timestamps reads a table that is ahead | It reads the table only for a change of its index. The index emits when it is flushed, and by then the scans have passed on all deferred deltas, so the join has had every row that it finds | `RandomPlanTest.matchesFromScratchEvaluationAfterSkippedTimestamps` |
 | A Kafka source with an idle partition whose last record has expired stops at a gap after a switchover | The new primary verifies the offset in the old incarnation's consumer group. Only a deletion during the switchover itself is a gap, as during any disconnection | A real switchover and a later reconnection continued; `SavedGapTest.continuesInAnotherIncarnationAfterARecordedDeletion` |
 | A corrupt newest segment stops the continuous archive | It does, once the archiver restarts, and must: that segment may be a promoted standby's fence. The status names the object and the remedy, a new location | `ArchiveBindingTest.reportsCorruptNewestSegmentAndContinuesInNewLocation` |
+| [W582](bugs/W582-replayed-replacement-leaves-old-rows.md) remains on a replica that lags at the adoption, or on a standby with a smaller heap | The failure names the new sinks, which keep their names when they are activated, so every replica stops them, before or after the adoption | Real processes with heaps of 3 GB and 400 MB, one run each. The affected views got `57P03` until they were rebuilt, on the standby after its promotion, and no read had old rows |
 
 ## Real, but left unchanged
 

@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import static dev.lockstep.query.Scripts.runScript;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,7 @@ final class ReplacementHeapTest {
 
         checkSum("scenario_9", 9);
         assertThat(budget.getHeap().getUsedBytes()).isZero();
+        assertThat(budget.getHeap().getReservedBytes()).isZero();
     }
 
     @Test
@@ -88,19 +90,33 @@ final class ReplacementHeapTest {
         checkSum("prefixes_5", 0);
     }
 
+    /** The deltas of the two replaced views take about 75% of the limit, and each update of the quotes about 37%. */
+    @Test
+    void keepsAViewOfAnotherTableWhileTheDeltasAreReserved() {
+        IntStream.range(2, 9).forEach(factor -> runScript(session, "DROP MATERIALIZED VIEW scenario_" + factor));
+        runScript(session, """
+                CREATE TABLE quotes (id bigint PRIMARY KEY, balance bigint, note text);
+                INSERT INTO quotes SELECT id, 0, note || note FROM accounts;
+                CREATE MATERIALIZED VIEW prices AS SELECT id, balance * 2 AS balance, note FROM quotes""");
+        Catalog prepared = prepareReplacement();
+        for (int step = 0; step < 8; step++) {
+            runScript(session, "UPDATE quotes SET balance = balance + 1");
+        }
+        assertThat(budget.getHeap().getReservedBytes()).isGreaterThan(LIMIT_BYTES * 2 / 3);
+
+        backend.commitCatalog(new CatalogCommit(bindReplacement(prepared).withPreparedPlan(null)))
+                .join();
+
+        checkSum("prices", 16);
+        checkSum("scenario_9", 9);
+    }
+
     /** A log can have such an adoption from a larger heap, or from release 0.2.0. */
     @Test
     void rebuildsTheViewsWhoseDeltasExceedTheHeapAtALoggedAdoption() {
         Catalog base = backend.getCachedCatalog();
-        Catalog next = bindReplacement(base);
-        PreparedPlan plan = new PreparedPlan(
-                base.getVersion() + 1,
-                PlanPreparation.selectPlans(base, next),
-                List.of(),
-                PlanPreparation.listReplacedViewIds(base, next),
-                Long.MAX_VALUE);
-        Catalog prepared = base.buildNextVersion().build().withPreparedPlan(plan);
-        backend.runStep(1, List.of(), prepared);
+        Catalog prepared = prepareReplacement();
+        PreparedPlan plan = requireNonNull(prepared.findPreparedPlan());
         Set<Integer> changedViewIds = new HashSet<>();
         backend.setOutputListener(outputs ->
                 outputs.forEach(output -> output.deltas().forEach(delta -> changedViewIds.add(delta.viewId()))));
@@ -116,6 +132,20 @@ final class ReplacementHeapTest {
                     .as("viewId=%d is rebuilt unless it has got its delta", viewId)
                     .isNotEqualTo(changedViewIds.contains(viewId));
         }
+    }
+
+    private Catalog prepareReplacement() {
+        Catalog base = backend.getCachedCatalog();
+        Catalog next = bindReplacement(base);
+        PreparedPlan plan = new PreparedPlan(
+                base.getVersion() + 1,
+                PlanPreparation.selectPlans(base, next),
+                List.of(),
+                PlanPreparation.listReplacedViewIds(base, next),
+                Long.MAX_VALUE);
+        Catalog prepared = base.buildNextVersion().build().withPreparedPlan(plan);
+        backend.runStep(1, List.of(), prepared);
+        return prepared;
     }
 
     private static Catalog bindReplacement(Catalog catalog) {

@@ -351,7 +351,9 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     /** Stops a pending or retiring replica whose operators hold heap that the serving one needs. */
     void releaseHeapUnlessServing() {
-        if (phase != Phase.STALE && !topology.isServing(layout.generation()) && heap.getUsedBytes() > 0) {
+        if (phase != Phase.STALE
+                && !topology.isServing(layout.generation())
+                && heap.getUsedBytes() + heap.getReservedBytes() > 0) {
             LOGGER.warn(
                     "Abandoning group={} of generation={}, because both layouts together exceed max_operator_heap={}",
                     groupIndex,

@@ -99,17 +99,13 @@ public final class Replacement {
         }
     }
 
-    /**
-     * Fails the plan if its deltas exceed the heap, while the old sinks still serve. One sink owns all reservations, so that they are
-     * compared as a whole with the operators of running views. If the next timestamp adopts the plan, that sink's views are rebuilt.
-     */
+    /** Fails the plan if its deltas exceed the heap, while the old sinks still serve. If the next timestamp adopts the plan, the views of one sink are rebuilt. */
     public void reserveHeap(FailureProposer proposer) {
         List<ViewDifference> scanned = listPublishedDifferences().stream()
                 .filter(ViewDifference::isScanned)
                 .toList();
-        if (!scanned.stream()
-                .allMatch(difference ->
-                        difference.tryReserveHeap(scanned.getFirst().getNewSink()))) {
+        if (!scanned.stream().allMatch(ViewDifference::tryReserveHeap)) {
+            scanned.forEach(ViewDifference::releaseHeap);
             proposer.requireFailure(
                     List.of(scanned.getFirst().getNewSink()),
                     "the deltas of viewCount=%d changed views together exceed max_operator_heap=%d of a worker"

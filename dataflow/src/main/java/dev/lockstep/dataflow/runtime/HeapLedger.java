@@ -32,6 +32,7 @@ public final class HeapLedger {
     private BiConsumer<StreamOperator, String> failureListener = (_, _) -> {};
     private long totalBytes;
     private long reportedBytes;
+    private long reservedBytes;
 
     public long getSizeBytes() {
         return totalBytes;
@@ -83,16 +84,6 @@ public final class HeapLedger {
             return tryAddBytes(encodedBytes * getCopyCount());
         }
 
-        /** Sets the charge to that of {@code encodedBytes}, unless it would grow beyond the limit. It fails no operator. */
-        public boolean tryReserveEncodedBytes(long encodedBytes) {
-            long addedBytes = encodedBytes * getCopyCount() - sizeBytes;
-            boolean hasRoom = addedBytes <= 0
-                    || totalBytes + addedBytes - reportedBytes < REPORT_BYTES
-                    || addedBytes <= getLimitBytes() - getBudget().getUsedBytes();
-            recordChange(this, hasRoom ? addedBytes : 0);
-            return hasRoom;
-        }
-
         /** Returns whether there is room for {@code addedBytes} that only save time. */
         public boolean hasCacheRoom(long addedBytes) {
             return getBudget().hasCacheRoom(addedBytes);
@@ -101,6 +92,39 @@ public final class HeapLedger {
         public void releaseAll() {
             recordChange(this, -sizeBytes);
         }
+    }
+
+    /** The heap for rows that a later timestamp or stage encodes outside any operator; see {@link HeapBudget#getReservedBytes}. */
+    public final class Reservation {
+        private long sizeBytes;
+
+        /**
+         * Sets the size to that for {@code encodedBytes}, or returns false and releases it if that exceeds the limit.
+         *
+         * @param isDue whether the current timestamp encodes the rows
+         */
+        public boolean tryResize(long encodedBytes, boolean isDue) {
+            long addedBytes = encodedBytes * getCopyCount() - sizeBytes;
+            boolean hasRoom = reservedBytes + addedBytes < REPORT_BYTES
+                    || (addedBytes <= 0 && !isDue)
+                    || getBudget().canReserve(addedBytes, isDue);
+            addBytes(hasRoom ? addedBytes : -sizeBytes);
+            return hasRoom;
+        }
+
+        public void release() {
+            addBytes(-sizeBytes);
+        }
+
+        private void addBytes(long deltaBytes) {
+            sizeBytes += deltaBytes;
+            reservedBytes += deltaBytes;
+            allocator.addReservedHeapBytes(deltaBytes);
+        }
+    }
+
+    public Reservation openReservation() {
+        return new Reservation();
     }
 
     /** Starts charging the budget of {@code shardAllocator}. Until then nothing is limited. */

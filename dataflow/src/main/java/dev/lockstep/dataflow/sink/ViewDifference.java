@@ -42,7 +42,7 @@ public final class ViewDifference {
     private final Side oldSide;
     private final Side newSide;
     private final int width;
-    private final HeapLedger.Charge charge;
+    private final HeapLedger.Reservation reservation;
     private final Deque<Scan> scans = new ArrayDeque<>(2);
 
     /** Each distinct row, followed by its nonzero weight. */
@@ -71,7 +71,7 @@ public final class ViewDifference {
         this.newSide = newSide;
         width = newSide.sink.getContext().getNode().valueTypes().size();
         rows = shard.store().createTemporaryTable(TableLayout.of(width, 1));
-        charge = shard.scratch().getHeap().openCharge(() -> {});
+        reservation = shard.scratch().getHeap().openReservation();
     }
 
     public SinkOperator getNewSink() {
@@ -107,10 +107,13 @@ public final class ViewDifference {
         return remainingCount;
     }
 
-    /** Charges {@code owner} for the encoding of the current rows until {@link #replaceDelta}, and returns false if that exceeds the limit. */
-    public boolean tryReserveHeap(StreamOperator owner) {
-        charge.setOwner(owner);
-        return charge.tryReserveEncodedBytes((long) rows.getRowCount() * width * Long.BYTES + valueBytes);
+    /** Reserves the heap for the encoding of the current rows until {@link #replaceDelta}, and returns false if that exceeds the limit. */
+    public boolean tryReserveHeap() {
+        return reservation.tryResize(estimateEncodedBytes(), false);
+    }
+
+    public void releaseHeap() {
+        reservation.release();
     }
 
     /** Must precede the changes of the timestamp at which the view moves, because the old sink's last delta is not published. */
@@ -124,9 +127,8 @@ public final class ViewDifference {
             startScans(shard.store().getTimestamp() - 1);
         }
         scanRows(Long.MAX_VALUE);
-        isDiscarded = !tryReserveHeap(newSide.sink);
+        isDiscarded = !reservation.tryResize(estimateEncodedBytes(), true);
         if (isDiscarded) {
-            charge.releaseAll();
             return false;
         }
         ColumnCodec codec = new ColumnCodec();
@@ -160,7 +162,7 @@ public final class ViewDifference {
     /** Replaces the old sink's delta in {@code deltas}. */
     public void replaceDelta(List<ViewDelta> deltas) {
         deltas.removeIf(delta -> delta.viewId() == viewId);
-        charge.releaseAll();
+        releaseHeap();
         DeltaWriter writer = new DeltaWriter(new int[] {viewId}, new DeltaCodec(), shard.getPool(), shard.scratch());
         int[] allRows = Batches.listRange(0, Scratch.CHUNK_ROWS);
         forEachChunk((chunk, _) -> writer.addRows(chunk, allRows, new int[] {chunk.getRowCount()}));
@@ -171,7 +173,7 @@ public final class ViewDifference {
         detachOldSink();
         setObserver(newSide, null);
         scans.forEach(Scan::close);
-        charge.releaseAll();
+        releaseHeap();
         shard.store().dropTemporaryTable(rows);
     }
 
@@ -229,6 +231,10 @@ public final class ViewDifference {
                 rows.remove(row);
             }
         }
+    }
+
+    private long estimateEncodedBytes() {
+        return (long) rows.getRowCount() * width * Long.BYTES + valueBytes;
     }
 
     private long sumValueBytes(Batch chunk, int row) {

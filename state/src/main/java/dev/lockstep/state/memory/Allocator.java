@@ -21,6 +21,7 @@ public final class Allocator implements AutoCloseable {
     private long cacheRowCount;
     private long bucketBytes;
     private long heapBytes;
+    private long reservedHeapBytes;
     private long reusableBytes;
 
     /** In memory or spilled. */
@@ -82,6 +83,12 @@ public final class Allocator implements AutoCloseable {
         heapBytes = sizeBytes;
     }
 
+    /** Changes the shard's part of {@link HeapBudget#getReservedBytes}. */
+    public void addReservedHeapBytes(long deltaBytes) {
+        reservedHeapBytes += deltaBytes;
+        heap.addReservedBytes(deltaBytes);
+    }
+
     /** Returns the budget that {@link #setHeapBytes} charges. */
     public HeapBudget getHeap() {
         return heap;
@@ -90,7 +97,9 @@ public final class Allocator implements AutoCloseable {
     /** Charges {@code account}, which the budget's heap has opened, instead of that. */
     public void setHeapAccount(HeapBudget account) {
         heap.updateShard(heapBytes, 0);
+        heap.addReservedBytes(-reservedHeapBytes);
         heap = account;
+        heap.addReservedBytes(reservedHeapBytes);
         heap.updateShard(0, heapBytes);
     }
 
@@ -183,6 +192,7 @@ public final class Allocator implements AutoCloseable {
         addCacheUsage(-cacheBytes, -cacheRowCount);
         addBucketBytes(-bucketBytes);
         setHeapBytes(0);
+        addReservedHeapBytes(-reservedHeapBytes);
         setReusableBytes(0);
         for (MemoryUse use : MemoryUse.values()) {
             addUsedBytes(use, -bytesByUse[use.ordinal()]);

@@ -18,6 +18,7 @@ public final class HeapBudget {
 
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong reservedBytes = new AtomicLong();
     private final AtomicLong bucketBytes = new AtomicLong();
     private final AtomicInteger shardCount = new AtomicInteger();
     private final @Nullable HeapBudget parent;
@@ -55,6 +56,16 @@ public final class HeapBudget {
 
     public long getUsedBytes() {
         return usedBytes.get();
+    }
+
+    /** Returns the heap that is set aside for the deltas of replaced views. It limits only other reservations, so it fails no operator. */
+    public long getReservedBytes() {
+        return reservedBytes.get();
+    }
+
+    /** Returns whether {@code addedBytes} more can be reserved. They may use the overdraft if their use {@code isDue} at this timestamp. */
+    public boolean canReserve(long addedBytes, boolean isDue) {
+        return getTotalBytes() + addedBytes - limitBytes <= (isDue ? limitBytes / OVERDRAFT_DIVISOR : 0);
     }
 
     /** Returns whether an optional cache of {@code sizeBytes} would leave half of the limit free. */
@@ -106,12 +117,25 @@ public final class HeapBudget {
         shardCount.addAndGet(Long.signum(newBytes) - Long.signum(oldBytes));
         if (parent != null) {
             parent.updateShard(oldBytes, newBytes);
-            long totalBytes = parent.usedBytes.get();
-            if (newBytes > oldBytes
-                    && totalBytes - limitBytes > limitBytes / OVERDRAFT_DIVISOR
-                    && totalBytes > usedBytes.get()) {
-                conflictListener.run();
-            }
+            reportConflict(parent, newBytes - oldBytes);
         }
+    }
+
+    void addReservedBytes(long deltaBytes) {
+        reservedBytes.addAndGet(deltaBytes);
+        if (parent != null) {
+            parent.addReservedBytes(deltaBytes);
+            reportConflict(parent, deltaBytes);
+        }
+    }
+
+    private void reportConflict(HeapBudget shared, long deltaBytes) {
+        if (deltaBytes > 0 && !shared.canReserve(0, true) && shared.getTotalBytes() > getTotalBytes()) {
+            conflictListener.run();
+        }
+    }
+
+    private long getTotalBytes() {
+        return usedBytes.get() + reservedBytes.get();
     }
 }
