@@ -6,6 +6,7 @@ import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.state.StateStore;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
@@ -63,6 +64,22 @@ class SlowPoolTest {
         assertThat(alteredMillis)
                 .as("the time to catch up after the statements")
                 .isLessThan(usualMillis + 1500);
+    }
+
+    /** One task of the pool's next step takes longer than the default pool keeps a timestamp without a lease. */
+    @Test
+    void readsATableAtTheTimestampOfAVeryLongStep() {
+        cluster.writeRow("rates", 0, 1);
+        setTaskDuration(Duration.ofSeconds(80));
+        cluster.writeRow("rates", 0, 2);
+        setTaskDuration(Duration.ZERO);
+
+        Snapshot snapshot = acquirePoolSnapshot();
+
+        assertThat(cluster.gateway.getPublishedTimestamp() - snapshot.timestamp())
+                .isGreaterThan(StateStore.HISTORY_MILLIS);
+        assertThat(cluster.readRows(snapshot, "rates")).containsOnlyKeys(List.of(0L, 2L));
+        assertThat(cluster.readRows(snapshot, "pooled")).containsOnlyKeys(List.of(0L, 2L));
     }
 
     /** Runs {@code action} 30 times while the pool is paused, and returns the time from its resumption until the feed has a later write. */

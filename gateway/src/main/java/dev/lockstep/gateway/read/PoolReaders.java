@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Follows the output of every pool that has had a view, and sends each read to its view's pool. Confined to the event loop, except where noted. */
@@ -58,6 +59,7 @@ public final class PoolReaders {
     private final Map<String, PoolReader> readers = new ConcurrentSkipListMap<>();
     private final ViewWaiters viewWaiters;
     private final SequencedMap<Long, CompletableFuture<BarrierTimestamp>> barriersByVersion = new LinkedHashMap<>();
+    private LongFunction<Runnable> timestampHolder = _ -> () -> {};
 
     public PoolReaders(
             Environment environment,
@@ -134,10 +136,20 @@ public final class PoolReaders {
 
     /** Like {@link #advanceSnapshot}, but it waits for the default pool only if {@code pools} names it. */
     public CompletableFuture<Snapshot> advanceInPools(Snapshot strict, Set<String> pools) {
-        return pools.stream().allMatch(Pools::isDefault)
-                ? completedFuture(strict)
-                : awaitSharedTimestamp(pools, strict.timestamp())
-                        .thenApply(timestamp -> new Snapshot(timestamp, catalogs.getCatalogAt(timestamp)));
+        if (pools.stream().allMatch(Pools::isDefault)) {
+            return completedFuture(strict);
+        }
+        CompletableFuture<Long> sharedTimestamp = awaitSharedTimestamp(pools, strict.timestamp());
+        // The steps of a slow pool can outlast the undo logs of the others.
+        Runnable release = timestampHolder.apply(strict.timestamp());
+        return sharedTimestamp
+                .whenComplete((_, _) -> release.run())
+                .thenApply(timestamp -> new Snapshot(timestamp, catalogs.getCatalogAt(timestamp)));
+    }
+
+    /** Sets the function that keeps a timestamp and all later ones readable, until its result is run. */
+    void setTimestampHolder(LongFunction<Runnable> holder) {
+        timestampHolder = holder;
     }
 
     CompletableFuture<Long> awaitCommonTimestamp(Set<String> pools, long minTimestamp) {

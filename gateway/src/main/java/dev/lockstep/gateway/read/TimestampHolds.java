@@ -38,6 +38,7 @@ public final class TimestampHolds {
         this.catalogs = catalogs;
         environment.getScheduler().scheduleRepeating(RENEWAL_INTERVAL, this::renewLeases);
         pools.getDefaultReader().workers().setHeldTimestamp(this::getOldestTimestamp);
+        pools.setTimestampHolder(this::holdTimestamp);
     }
 
     /** Returns the action that ends the hold. Thread-safe. */
