@@ -16,4 +16,6 @@ and renews its leases in the pending layout too. `Rescaler` switches once every 
 
 **Cost.** A block or an export that is older than the new layout's checkpoint delays a growth or a shrinking drain by up to 10 minutes. Both layouts run meanwhile, and the input is retained.
 
+**The reproductions** required the growth to end while their block was open, which this fix rules out. An adapted one requires the same rows for 90 s, and the growth within 15 s of the block's end.
+
 **Tests.** `HeldTimestampTest.holdsTimestampWhileWorkersAreAdded` and `addsWorkersOnceTheBlocksBeforeTheirCheckpointHaveEnded`.

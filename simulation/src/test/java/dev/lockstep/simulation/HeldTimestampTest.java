@@ -108,6 +108,7 @@ class HeldTimestampTest {
         cluster.writeRow("accounts", 1, 400);
         cluster.runSeconds(330);
         assertThat(getStatus().groupCount()).isEqualTo(1);
+        assertThat(getStatus().isRescalingHeld()).isTrue();
 
         firstRelease.run();
         cluster.runSeconds(2);

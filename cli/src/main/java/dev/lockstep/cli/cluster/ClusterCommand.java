@@ -98,6 +98,12 @@ public final class ClusterCommand {
                     nodeName);
             return true;
         }
+        if (status.isRescalingHeld()) {
+            System.err.println(
+                    "Waiting: the change of the group count takes effect when the READ ONLY blocks and exports"
+                            + " that precede it have ended, within 10 minutes.");
+            return true;
+        }
         if (status.rescalingMissingLogBytes() > 0) {
             System.err.printf(
                     "Waiting: a change of the group count needs %d MB more on each log node for a full checkpoint."

@@ -48,7 +48,7 @@ final class ClusterOperator {
     private final SequencerClient sequencers;
     private final CoordinatorClient coordinator;
     private WorkerClusterStatus workerStatus =
-            new WorkerClusterStatus(0, null, 0, null, List.of(), false, List.of(), 0, false);
+            new WorkerClusterStatus(0, null, 0, null, List.of(), false, List.of(), 0, false, false);
 
     ClusterOperator(SimulatedCluster cluster, Messenger messenger, SequencerClient sequencers, String pool) {
         this.pool = pool;

@@ -143,9 +143,7 @@ final class PoolCoordinator {
     WorkerClusterStatus getStatus() {
         return new StatusBuilder(topology, health)
                 .buildStatus(
-                        rescaler.getMissingLogBytes(),
-                        !Pools.isDefault(pool) && !sequencer.hasViews(pool),
-                        cluster::hasResponsiveWorker);
+                        rescaler, !Pools.isDefault(pool) && !sequencer.hasViews(pool), cluster::hasResponsiveWorker);
     }
 
     Checkpoint findReplayBase(long timestamp) {

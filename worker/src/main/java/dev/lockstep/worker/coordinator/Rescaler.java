@@ -262,13 +262,17 @@ final class Rescaler {
         if (health.getReplicas(pending).allMatch(heldTimestamps::areRetainedBy)) {
             return false;
         }
-        if (heldGeneration != pending.generation()) {
+        if (!hasAwaitedHold(pending)) {
             LOGGER.info(
                     "The change to groupCount={} waits for a read-only block or an export", pending.getGroupCount());
             heldGeneration = pending.generation();
             heldSinceMillis = clock.getMonotonicMillis();
         }
         return clock.getMonotonicMillis() - heldSinceMillis < MAX_HOLD_WAIT_MILLIS;
+    }
+
+    boolean hasAwaitedHold(Layout pending) {
+        return heldGeneration == pending.generation();
     }
 
     private long getObservedMillis(Layout layout) {

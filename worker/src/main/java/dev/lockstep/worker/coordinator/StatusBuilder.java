@@ -33,8 +33,7 @@ final class StatusBuilder {
     }
 
     /** @param isResponsive whether a worker reports to any pool; one that has moved stays in this pool's layout until it has a successor */
-    WorkerClusterStatus buildStatus(
-            long rescalingMissingLogBytes, boolean isRemovable, Predicate<Address> isResponsive) {
+    WorkerClusterStatus buildStatus(Rescaler rescaler, boolean isRemovable, Predicate<Address> isResponsive) {
         Set<Address> addresses = new TreeSet<>(serving.getWorkers());
         addresses.removeIf(isResponsive);
         health.getResponsiveWorkers().forEach(worker -> addresses.add(worker.address()));
@@ -47,8 +46,9 @@ final class StatusBuilder {
                 addresses.stream().map(this::describeWorker).toList(),
                 topology.getLayouts().stream().flatMap(health::getReplicas).anyMatch(ReplicaStatus::hasOtherSemantics),
                 describeViews(),
-                pending == null ? rescalingMissingLogBytes : 0,
-                isRemovable);
+                pending == null ? rescaler.getMissingLogBytes() : 0,
+                isRemovable,
+                pending != null && rescaler.hasAwaitedHold(pending));
     }
 
     WriteCapacity buildWriteCapacity() {

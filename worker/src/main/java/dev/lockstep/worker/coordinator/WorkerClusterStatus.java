@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param views the suspended and the most expensive views, summed over the groups that report them
  * @param rescalingMissingLogBytes the additional free space on each log node for which a due rescaling waits, or 0
  * @param isRemovable whether this is a pool that has no views, so that its last worker may be drained
+ * @param isRescalingHeld whether the pending layout has caught up, and waits for the end of a read-only block or an export
  */
 public record WorkerClusterStatus(
         int groupCount,
@@ -32,7 +33,8 @@ public record WorkerClusterStatus(
         boolean isUpgrading,
         List<ViewStatus> views,
         @Tag(8) long rescalingMissingLogBytes,
-        boolean isRemovable) {
+        boolean isRemovable,
+        boolean isRescalingHeld) {
     /**
      * One worker; the timestamp, the lag and the window for {@code AS OF} are 0 unless it is computing in the serving layout.
      *
