@@ -15,4 +15,4 @@ Hashing the two ids in turn was rejected, since it leaves a standby and its clon
 
 The reproduction of L543 waited for each log node's own file with its first claim, which no longer exists. It holds with a wait of 15 s in its place, and its checks unchanged.
 
-A local cluster also stores a relative `cold-storage` as an absolute path, since a later start may have another working directory. That has no test.
+A local cluster also stores a relative `cold-storage` as an absolute path, since a later start may have another working directory. `ColdStorageIT` checks that.

@@ -10,6 +10,6 @@
 
 **Cost:** in that mode, both statements take as long as a base.
 
-**Tests.** `ArchiveBindingTest.acknowledgesSnapshotOnlyOnceSynchronousArchiveHasIt`. The retirement's wait has no test.
+**Tests.** `ArchiveBindingTest.acknowledgesSnapshotOnlyOnceSynchronousArchiveHasIt`. The retirement's wait has `acknowledgesRetirementOnlyOnceSynchronousArchiveHasIt`.
 
 An independent model-run test of the fixes to archives then showed the loss of a created snapshot, on a build without this fix, as L581.

@@ -88,33 +88,46 @@ final class SnapshotImporter {
                 base.namedSnapshotHash());
     }
 
-    /** Additions come first, so that they can share the runs of a snapshot that has expired since. */
+    /** Additions come first, so that they can share the runs of a snapshot that has expired since, unless they fail without its space. */
     private void applyNextChange(ClusterState state, Base base) {
         Map<String, Lease> archived = archivedLeases.get();
         NavigableMap<String, Lease> local = new TreeMap<>(cluster.listLeases(LeaseTable.SNAPSHOT_PREFIX));
         Set<String> missingNames = Sets.difference(archived.keySet(), local.keySet());
         if (missingNames.isEmpty()) {
-            // A standby of release 0.2.0 has not marked the snapshots of its first base.
-            Map<String, Lease> marked = Maps.transformValues(
-                    Maps.filterEntries(
-                            local,
-                            lease -> archived.containsKey(lease.getKey())
-                                    && !lease.getValue().isMirrored()),
-                    Lease::toMirrored);
-            Set<String> droppedNames = Maps.filterEntries(
-                            local,
-                            lease -> !archived.containsKey(lease.getKey())
-                                    && (lease.getValue().isMirrored() || wasArchived(lease.getKey())))
-                    .keySet();
-            commitUpdate(
-                    state,
-                    new LeaseUpdate(new TreeMap<>(marked), List.copyOf(droppedNames), Map.of(), BlobRanges.EMPTY));
+            commitUpdate(state, createRemoval(archived, local));
             importedHash = base.namedSnapshotHash();
             return;
         }
         String name = missingNames.iterator().next();
-        Lease source = requireNonNull(archived.get(name));
-        Map.Entry<String, Lease> donor = local.lastEntry();
+        try {
+            addSnapshot(state, base, name, requireNonNull(archived.get(name)), local.lastEntry());
+        } catch (LockstepException failure) {
+            LeaseUpdate removal = createRemoval(archived, local);
+            if (removal.removedNames().isEmpty()) {
+                throw failure;
+            }
+            commitUpdate(state, removal);
+        }
+    }
+
+    /** Removes the snapshots that the primary has dropped. It also marks the others, which a standby of release 0.2.0 has not done for its first base. */
+    private LeaseUpdate createRemoval(Map<String, Lease> archived, Map<String, Lease> local) {
+        Map<String, Lease> marked = Maps.transformValues(
+                Maps.filterEntries(
+                        local,
+                        lease -> archived.containsKey(lease.getKey())
+                                && !lease.getValue().isMirrored()),
+                Lease::toMirrored);
+        Set<String> droppedNames = Maps.filterEntries(
+                        local,
+                        lease -> !archived.containsKey(lease.getKey())
+                                && (lease.getValue().isMirrored() || wasArchived(lease.getKey())))
+                .keySet();
+        return new LeaseUpdate(new TreeMap<>(marked), List.copyOf(droppedNames), Map.of(), BlobRanges.EMPTY);
+    }
+
+    private void addSnapshot(
+            ClusterState state, Base base, String name, Lease source, Map.@Nullable Entry<String, Lease> donor) {
         try (BundleWriter writer = cluster.openBundleWriter()) {
             BlobId root = copyBundle(
                     new BaseBlobs(archive, base),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.testing.PostgresServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -103,6 +104,18 @@ final class StandbyIT {
             assertThatThrownBy(() -> cluster.getDatabase().execute("SELECT 1"))
                     .hasFieldOrPropertyWithValue("SQLState", "28P01");
         }
+    }
+
+    @Test
+    void returnsFromPromotionOfSynchronousStandbyWithoutArchive() throws Exception {
+        startCluster("first", "--node-option archive=");
+        waitUntil(() -> COMMAND.run("backup --verify " + directory.resolve("archive")));
+        startCluster("second", "--node-option archive-synchronous=true --standby-of ");
+        COMMAND.run(formatCommand("stop", "first"));
+        Files.move(directory.resolve("archive"), directory.resolve("lost"));
+
+        assertThat(COMMAND.run(formatCommand("promote", "second") + " --without-archive --discard-after 1"))
+                .contains("serves only once it has an archive");
     }
 
     /** Without the primary's secret, the promoted cluster cannot decrypt the sink's password, and so never connects. */

@@ -315,13 +315,15 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Void> awaitCatalogVersion(long version) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> timeline.awaitCatalogVersion(version));
+        return EventLoopCalls.callOnEventLoop(
+                environment, () -> snapshots.failOnImportStall(timeline.awaitCatalogVersion(version)));
     }
 
     @Override
     public CompletableFuture<Void> awaitView(Catalog catalog, int viewId, @Nullable String targetPool) {
         return EventLoopCalls.callOnEventLoop(
-                environment, () -> pools.getViewWaiters().awaitView(viewId, targetPool));
+                environment,
+                () -> snapshots.failOnImportStall(pools.getViewWaiters().awaitView(viewId, targetPool)));
     }
 
     @Override

@@ -256,6 +256,14 @@ public final class SequencerClient {
                 });
     }
 
+    /** Returns whether {@code pool} can get a step after {@code timestamp} without another cluster, which in a standby must have issued it. */
+    public CompletableFuture<Boolean> canComputeStep(String pool, long timestamp) {
+        return history.isStandby()
+                ? readFromLeader(SequencerProtocol.GET_IMPORTED_STEP, pool)
+                        .handle((stepTimestamp, failure) -> failure == null && stepTimestamp > timestamp)
+                : CompletableFuture.completedFuture(true);
+    }
+
     /** Reads, linearizably, what turns the catalog of {@code knownVersion} into the newest one. */
     public CompletableFuture<CatalogUpdate> getCatalogUpdate(long knownVersion) {
         return readFromLeader(SequencerProtocol.GET_CATALOG, new SequencerProtocol.CatalogRequest(knownVersion));

@@ -413,6 +413,7 @@ public final class SequencerNode {
         serve(
                 SequencerProtocol.CONFIRM_PRIMARY,
                 (leader, _) -> leader.getArchiveBarrier().confirmPrimary().thenApply(_ -> new Empty()));
+        serve(SequencerProtocol.GET_IMPORTED_STEP, (_, pool) -> completedFuture(state.getImportedStepTimestamp(pool)));
         serve(
                 SequencerProtocol.GET_BARRIER,
                 (leader, version) ->

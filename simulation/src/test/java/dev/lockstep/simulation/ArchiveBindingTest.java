@@ -23,11 +23,14 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -279,6 +282,29 @@ class ArchiveBindingTest extends ArchiveFixture {
                 .filteredOn(node -> node.attributes().containsKey(LogService.COLD_OUTAGE_ATTRIBUTE))
                 .map(NodeStatus::address)
                 .containsExactly(added);
+    }
+
+    @Test
+    void usesEmptiedColdStorageOnceItHasTheNamedObject() {
+        cluster.enableColdStorage(store, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(5));
+        store.getObjects().clear();
+        simulation.runFor(Duration.ofSeconds(4));
+        Matcher name = Pattern.compile("create the empty object (\\S+)")
+                .matcher(listColdOutages().getFirst());
+        assertThat(name.find()).isTrue();
+
+        store.getObjects().put(name.group(1), new byte[0]);
+        simulation.runFor(Duration.ofSeconds(4));
+
+        assertThat(listColdOutages()).isEmpty();
+    }
+
+    private List<String> listColdOutages() {
+        return fetchStatus().nodes().stream()
+                .map(node -> node.attributes().get(LogService.COLD_OUTAGE_ATTRIBUTE))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private long readAbandonmentToken() {

@@ -14,6 +14,7 @@ import dev.lockstep.backup.archive.ObjectSeries;
 import dev.lockstep.core.Pools;
 import dev.lockstep.query.SnapshotService;
 import dev.lockstep.sequencer.ArchiveStatus;
+import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.Standby;
@@ -22,6 +23,7 @@ import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.Lease;
+import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
@@ -164,6 +166,29 @@ class ArchiveRetentionTest extends ArchiveFixture {
     }
 
     @Test
+    void dropsSnapshotInStandbyAlthoughItsSuccessorCannotBeImported() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        SnapshotService snapshots =
+                workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
+        simulation.runUntilComplete(snapshots.createSnapshot("monday", null, () -> {}), TIMEOUT);
+        BackupTools standby = startPausedStandby();
+        LeaseTable leases = standby.cluster().getSequencers().getFirst().getLeases();
+        assertThat(leases.hashSnapshots()).isNotZero();
+        simulation.runUntilComplete(snapshots.createSnapshot("tuesday", null, () -> {}), TIMEOUT);
+        simulation.runUntilComplete(snapshots.dropSnapshot("monday", () -> {}), TIMEOUT);
+        simulation.runFor(Duration.ofSeconds(3));
+        // This leaves room for input, but not for a snapshot.
+        standby.cluster()
+                .getNodes(NodeRole.LOG)
+                .forEach(node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (290 << 20)));
+
+        standby.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(leases.findLeases(LeaseTable.SNAPSHOT_PREFIX)).isEmpty();
+    }
+
+    @Test
     void promotesWithoutSnapshotsThatCannotBeImported() {
         List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
         BackupTools standby = startPausedStandby();
@@ -259,6 +284,8 @@ class ArchiveRetentionTest extends ArchiveFixture {
                 .doesNotContainKey(tools.openArchive().getSegments().formatName(0));
 
         if (isPlanned) {
+            // The workload's clients do not expect a standby's refusals.
+            cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
             tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
         }
         promoteStandby(standbyTools, isPlanned ? null : 0L);

@@ -98,6 +98,17 @@ class StalledLogReadTest extends ArchiveFixture {
                 .hasMessageContaining("standby");
     }
 
+    @Test
+    void endsWaitsForLaterCatalogInStandbyThatImportsNothing() {
+        Gateway gateway = startStalledStandby().pickGateway();
+        long version = gateway.getCachedCatalog().getVersion();
+
+        for (long awaitedVersion : List.of(Long.MAX_VALUE, version)) {
+            assertThatThrownBy(() -> simulation.runUntilComplete(gateway.awaitCatalogVersion(awaitedVersion), TIMEOUT))
+                    .hasMessageContaining("this standby imports nothing");
+        }
+    }
+
     private EngineCluster startStalledStandby() {
         List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
         EngineCluster standby =

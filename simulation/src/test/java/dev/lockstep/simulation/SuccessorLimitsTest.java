@@ -29,6 +29,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a standby or a restored cluster should serve like its original. */
 class SuccessorLimitsTest {
@@ -154,6 +156,48 @@ class SuccessorLimitsTest {
         assertThat(primary.readRows(common, "total").keySet())
                 .map(List::getFirst)
                 .containsExactly(300L);
+    }
+
+    @Test
+    void endsWaitForStepOfPoolThatIsDownInPrimary() {
+        primary.runStatement(
+                "CREATE MATERIALIZED VIEW total WITH (pool = 'risk') AS SELECT sum(balance) AS amount FROM accounts");
+        EngineCluster standby = startFollowingStandby();
+        standby.getCluster().addNode(NodeRole.WORKER, "risk");
+        primary.runSeconds(10);
+        primary.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::kill);
+        primary.runSeconds(5);
+
+        assertThatThrownBy(() -> primary.simulation.runUntilComplete(
+                        standby.pickGateway().acquireSnapshot(new ReadOptions(null, null, 0, 0, null, Set.of("risk"))),
+                        Duration.ofSeconds(15)))
+                .hasMessageContaining("was not published");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesViewsAfterRestartWhileNothingIsImported(boolean restartsAllNodes) {
+        primary.runStatement("CREATE MATERIALIZED VIEW copy AS SELECT id, balance FROM accounts");
+        primary.runStatement(
+                "CREATE MATERIALIZED VIEW pooled WITH (pool = 'risk') AS SELECT id, balance FROM accounts");
+        EngineCluster standby = startFollowingStandby();
+        standby.getCluster().addNode(NodeRole.WORKER, "risk");
+        primary.runSeconds(10);
+        primary.engine.getCluster().getNodes().forEach(SimulatedNode::kill);
+        primary.runSeconds(8);
+        List<SimulatedNode> nodes = restartsAllNodes
+                ? standby.getCluster().getNodes()
+                : standby.getCluster().getNodes(NodeRole.GATEWAY);
+
+        nodes.forEach(SimulatedNode::kill);
+        nodes.forEach(SimulatedNode::start);
+        primary.runSeconds(20);
+
+        primary.gateway = standby.pickGateway();
+        Snapshot snapshot = primary.waitFor(
+                primary.gateway.acquireSnapshot(new ReadOptions(null, null, 0, 0, null, Set.of("risk"))));
+        assertThat(primary.readRows(snapshot, "copy")).isEqualTo(FIRST_ROWS);
+        assertThat(primary.readRows(snapshot, "pooled")).isEqualTo(FIRST_ROWS);
     }
 
     @Test

@@ -61,12 +61,20 @@ public final class PromoteCommand implements Callable<Integer> {
             long timestamp = skipsArchive
                     ? Switchover.promoteWithoutArchive(connection, discardAfterTimestamp, catalogEditor)
                     : openSwitchover(connection).promoteStandby(discardAfterTimestamp, acceptsMismatch, catalogEditor);
-            if (cluster != null) {
+            boolean needsArchive = skipsArchive
+                    && cluster != null
+                    && Boolean.parseBoolean(cluster.readNodeOptions().get("archive-synchronous"));
+            if (cluster != null && !needsArchive) {
                 cluster.waitUntilServing();
             }
             System.out.printf(
                     "This cluster is the primary. It has all transactions through timestamp %s.%n",
                     BackupCommand.formatTimestamp(timestamp));
+            if (needsArchive) {
+                System.out.println(
+                        "It is synchronous, so it serves only once it has an archive. Stop it, and start it with"
+                                + " '--node-option standby-of= --node-option archive=LOCATION'. Then see archive.error in its status.");
+            }
         }
         return 0;
     }

@@ -19,13 +19,7 @@ public record PoolReader(
             CatalogCache catalogs,
             String pool,
             WorkerClient workers) {
-        // Only a primary can issue the step that a stalled standby lacks.
-        Timeline timeline = new Timeline(
-                environment,
-                pool,
-                elapsedMillis -> sequencer.isImportStalled()
-                        ? CompletableFuture.completedFuture(false)
-                        : workers.shouldAwaitStep(elapsedMillis));
+        Timeline timeline = new Timeline(environment, pool, workers::shouldAwaitStep);
         ViewStates viewStates = new ViewStates(catalogs, timeline, workers);
         return new PoolReader(
                 pool,

@@ -195,6 +195,24 @@ public final class SnapshotChooser {
         }
     }
 
+    /** Returns {@code wait} for later output, which fails while this is a standby that imports nothing, since no later snapshot can follow then. */
+    public CompletableFuture<Void> failOnImportStall(CompletableFuture<Void> wait) {
+        if (sequencer.isImportStalled()) {
+            LockstepException failure = LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "this standby imports nothing after timestamp=%d, and a relation of the query is not readable at an earlier one",
+                    sequencer.getSeenTimestamp());
+            wait.completeExceptionally(failure);
+            return failedFuture(failure);
+        }
+        if (!wait.isDone() && sequencer.getHistory().isStandby()) {
+            environment.getScheduler().schedule(PROBE_INTERVAL, () -> {
+                var _ = failOnImportStall(wait);
+            });
+        }
+        return wait;
+    }
+
     /** A scan of a table does not wait for the seal by itself. */
     private CompletableFuture<Snapshot> awaitArchive(Snapshot snapshot) {
         return timeline.awaitTimestamp(sequencer.awaitsArchive() ? snapshot.timestamp() : 0)

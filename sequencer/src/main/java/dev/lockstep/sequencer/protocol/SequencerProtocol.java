@@ -232,6 +232,9 @@ public final class SequencerProtocol {
 
     public static final RpcType<Empty, Empty> CONFIRM_PRIMARY = RpcType.of(910, Lane.LIVE, Empty.class, Empty.class);
 
+    /** The request is a pool's name. */
+    public static final RpcType<String, Long> GET_IMPORTED_STEP = RpcType.of(911, Lane.LIVE, String.class, Long.class);
+
     /** The request is a catalog version. */
     public static final RpcType<Long, BarrierTimestamp> GET_BARRIER =
             RpcType.of(622, Lane.LIVE, Long.class, BarrierTimestamp.class);

@@ -1,10 +1,12 @@
 package dev.lockstep.sequencer.state;
 
 import dev.lockstep.sequencer.LogExcerpt;
+import dev.lockstep.sequencer.TimestampRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -19,6 +21,9 @@ final class ArchiveState {
 
     /** By the latest timestamp at their commit. They are not part of the replicated state. */
     private final NavigableMap<Long, List<Command.UpdatePoolSeal>> recentSeals = new TreeMap<>();
+
+    /** By pool, the newest step that this process has imported. It is not part of the replicated state. */
+    private final Map<String, Long> importedStepTimestamps = new TreeMap<>();
 
     private long transferId;
 
@@ -44,6 +49,14 @@ final class ArchiveState {
         if (recentSeals.size() > MAX_SEALED_TIMESTAMP_COUNT) {
             recentSeals.pollFirstEntry();
         }
+    }
+
+    void addImportedSteps(TimestampRecord record) {
+        record.poolSteps().forEach(step -> importedStepTimestamps.put(step.pool(), record.timestamp()));
+    }
+
+    long getImportedStepTimestamp(String pool) {
+        return importedStepTimestamps.getOrDefault(pool, 0L);
     }
 
     void truncateRetirements(long truncatedTimestamp) {

@@ -199,6 +199,11 @@ public final class SequencerState implements ReplicatedStateMachine {
         return position.startId() != storage.startId() && position.uptimeMillis() > storage.startUptimeMillis();
     }
 
+    /** Returns the timestamp of the newest imported step of {@code pool}, or 0 if that is unknown. */
+    public long getImportedStepTimestamp(String pool) {
+        return archive.getImportedStepTimestamp(pool);
+    }
+
     /** Returns the number by which an operator abandons the present binding. */
     public long getBindingToken() {
         return storage.bindingToken();
@@ -623,6 +628,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 record = record.withCatalog(record.catalog().withBytes(new byte[0]));
             }
             records.appendRecord(record, logged.uptimeMillis());
+            archive.addImportedSteps(record);
             admissionFenceMillis = Math.max(admissionFenceMillis, logged.uptimeMillis() - batch.retentionMillis());
         }
         batch.retirements().stream()

@@ -26,6 +26,7 @@ final class ColdRegistration {
 
     private final Environment environment;
     private final ArchiveLocation location;
+    private final long clusterId;
     private final ColdRequests requests;
     private final Function<String, CompletableFuture<?>> claimRegistrar;
     private @Nullable String firstClaim;
@@ -41,6 +42,7 @@ final class ColdRegistration {
         this.claimRegistrar = claimRegistrar;
         this.environment = environment;
         this.location = location;
+        this.clusterId = clusterId;
         this.requests = new ColdRequests(environment, location, clusterId, "cold-claim", 1);
         environment.getScheduler().execute(this::probeLocation);
     }
@@ -122,8 +124,10 @@ final class ColdRegistration {
         if (!hasFirstClaim) {
             throw LockstepException.format(
                     ErrorCode.DATA_CORRUPTED,
-                    "cold storage %s lacks this cluster's objects, such as claim=%s; mount it again, or copy them from the former location",
+                    "cold storage %s lacks this cluster's objects; mount it again, or copy them from the former location. If cold storage"
+                            + " was turned off and its objects were deleted, create the empty object %s/%s there",
                     location,
+                    ColdObjects.formatClaimsDirectory(clusterId),
                     firstClaim);
         }
     }

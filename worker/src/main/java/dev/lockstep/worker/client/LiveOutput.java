@@ -15,6 +15,7 @@ import dev.lockstep.worker.topology.OutputSeal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,22 @@ final class LiveOutput {
             connection = new Connection(layout, collector);
         }
         renewSubscription();
+    }
+
+    /** Publishes {@code timestamp} from the page of history that starts with it, unless it or a later one arrives live. */
+    CompletableFuture<?> recoverOutput(
+            long timestamp, Function<ViewSelection, CompletableFuture<List<CompletedTimestamp>>> historyReader) {
+        if (connection == null || timestamp <= publishedTimestamp) {
+            return CompletableFuture.completedFuture(true);
+        }
+        OutputCollector collector = connection.collector;
+        long readVersion = version;
+        return historyReader.apply(selection).thenAccept(page -> {
+            if (connection != null && connection.collector == collector && version == readVersion && !page.isEmpty()) {
+                collector.acceptWholeOutput(
+                        page.getFirst().withDeltas(readVersion, page.getFirst().deltas()));
+            }
+        });
     }
 
     private void publishTimestamp(CompletedTimestamp completed) {

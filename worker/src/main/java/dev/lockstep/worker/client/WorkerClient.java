@@ -59,6 +59,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerClient {
     private static final Duration TOPOLOGY_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration OUTPUT_CHECK_INTERVAL = Duration.ofSeconds(2);
     private static final Duration LOOKUP_HEDGE_DELAY = Duration.ofMillis(30);
     private static final Duration SCAN_HEDGE_DELAY = Duration.ofMillis(150);
 
@@ -71,6 +72,7 @@ public final class WorkerClient {
     private static final int MAX_PARALLEL_SHARD_COUNT = 32;
 
     private final Environment environment;
+    private final SequencerClient sequencers;
     private final CoordinatorClient coordinator;
     private final ReplicaCaller caller;
     private final PrescanClient prescans;
@@ -82,6 +84,8 @@ public final class WorkerClient {
 
     private final int treeRotation;
     private Topology topology = Topology.INITIAL;
+    private long checkedTimestamp;
+    private CompletableFuture<?> outputRecovery = CompletableFuture.completedFuture(true);
     private LongConsumer discardListener = _ -> {};
     private LongSupplier heldTimestamp = () -> 0;
     private CompletableFuture<Boolean> stepCheck = CompletableFuture.completedFuture(false);
@@ -89,14 +93,18 @@ public final class WorkerClient {
     /** Creates the client of the default pool. */
     public WorkerClient(Messenger messenger, SequencerClient sequencers) {
 
-        this(messenger, new CoordinatorClient(messenger, sequencers), new ArrayList<>());
+        this(messenger, sequencers, new CoordinatorClient(messenger, sequencers), new ArrayList<>());
         messenger.register(
                 OutputMessage.TYPE,
                 (source, message) -> List.copyOf(nodeOutputs).forEach(output -> output.acceptMessage(source, message)));
     }
 
-    private WorkerClient(Messenger messenger, CoordinatorClient coordinator, List<LiveOutput> nodeOutputs) {
-
+    private WorkerClient(
+            Messenger messenger,
+            SequencerClient sequencers,
+            CoordinatorClient coordinator,
+            List<LiveOutput> nodeOutputs) {
+        this.sequencers = sequencers;
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
         this.coordinator = coordinator;
@@ -107,11 +115,12 @@ public final class WorkerClient {
         nodeOutputs.add(liveOutput);
         this.treeRotation = environment.getRandom().nextInt(Integer.MAX_VALUE);
         environment.getScheduler().execute(this::pollTopology);
+        environment.getScheduler().scheduleRepeating(OUTPUT_CHECK_INTERVAL, this::recoverLastOutput);
     }
 
     /** Starts a client of another pool on the same node. */
     public WorkerClient connectToPool(String pool) {
-        WorkerClient client = new WorkerClient(messenger, coordinator.selectPool(pool), nodeOutputs);
+        WorkerClient client = new WorkerClient(messenger, sequencers, coordinator.selectPool(pool), nodeOutputs);
         client.setHeldTimestamp(() -> heldTimestamp.getAsLong());
         return client;
     }
@@ -133,7 +142,7 @@ public final class WorkerClient {
 
     /**
      * Returns whether a request that has timed out after {@code elapsedMillis} should keep waiting, because its pool may be in a long step:
-     * every group runs, and has completed nothing that this client lacks. The default pool's steps are bounded, so it gets no such wait.
+     * every group runs, has completed nothing that this client lacks, and in a standby has an imported step left. The default pool's steps are bounded, so it gets no such wait.
      */
     public CompletableFuture<Boolean> shouldAwaitStep(long elapsedMillis) {
         if (Pools.isDefault(topology.pool()) || elapsedMillis >= MAX_STEP_WAIT_MILLIS) {
@@ -142,8 +151,10 @@ public final class WorkerClient {
         if (stepCheck.isDone()) {
             stepCheck = coordinator
                     .getClusterStatus()
-                    .thenApply(status ->
-                            status.isServing() && status.getCompletedTimestamp() <= liveOutput.getPublishedTimestamp())
+                    .thenCompose(status ->
+                            status.isServing() && status.getCompletedTimestamp() <= liveOutput.getPublishedTimestamp()
+                                    ? sequencers.canComputeStep(topology.pool(), liveOutput.getPublishedTimestamp())
+                                    : CompletableFuture.completedFuture(false))
                     .exceptionally(_ -> false);
         }
         return stepCheck.copy();
@@ -448,6 +459,19 @@ public final class WorkerClient {
         return elapsedMillis >= RETRY_TIMEOUT_MILLIS && ReplicaCaller.isUnanswered(failure)
                 ? shouldAwaitStep(elapsedMillis)
                 : CompletableFuture.completedFuture(elapsedMillis < RETRY_TIMEOUT_MILLIS);
+    }
+
+    /** Live output is never sent again, and a standby may get no later timestamp that would reveal the one that this client has missed. */
+    private void recoverLastOutput() {
+        boolean isStalled = liveOutput.getPublishedTimestamp() == checkedTimestamp;
+        checkedTimestamp = liveOutput.getPublishedTimestamp();
+        if (isStalled && outputRecovery.isDone() && sequencers.getHistory().isStandby()) {
+            outputRecovery = coordinator
+                    .getClusterStatus()
+                    .thenCompose(status -> liveOutput.recoverOutput(
+                            status.getCompletedTimestamp(),
+                            selection -> gatherHistory(selection, status.getCompletedTimestamp() - 1, 1, false)));
+        }
     }
 
     private void pollTopology() {

@@ -102,6 +102,13 @@ public final class OutputCollector {
         }
     }
 
+    /** Emits the output of all ranges at one timestamp, unless that or a later one has been emitted. It must cover the newest selection. */
+    public void acceptWholeOutput(CompletedTimestamp output) {
+        if (!hasDiverged && output.timestamp() > emittedTimestamp) {
+            emitOutput(output);
+        }
+    }
+
     private void subscribeToRange(GroupRange range, boolean sendsSelection) {
         Layout current = requireNonNull(layout);
         List<Address> replicas = current.getReplicas(range.head());
@@ -160,15 +167,7 @@ public final class OutputCollector {
         parts.merge(
                 headGroup, part, (first, next) -> next.selectionVersion() > first.selectionVersion() ? next : first);
         if (parts.size() == partCount) {
-            emittedTimestamp = part.timestamp();
-            incompleteParts.headMap(emittedTimestamp, true).clear();
-            CompletedTimestamp merged = partCount == 1 ? part : CompletedTimestamp.merge(List.copyOf(parts.values()));
-            emittedVersion = merged.selectionVersion();
-            // A relay labels its output by the highest version so far, so no later output may cover less.
-            incompleteParts
-                    .values()
-                    .forEach(later -> later.values().removeIf(other -> other.selectionVersion() < emittedVersion));
-            receiver.accept(merged);
+            emitOutput(partCount == 1 ? part : CompletedTimestamp.merge(List.copyOf(parts.values())));
             return;
         }
         if (incompleteParts.size() > MAX_INCOMPLETE_COUNT) {
@@ -179,6 +178,17 @@ public final class OutputCollector {
                 incompleteParts.remove(selectEvictedTimestamp());
             }
         }
+    }
+
+    private void emitOutput(CompletedTimestamp output) {
+        emittedTimestamp = output.timestamp();
+        incompleteParts.headMap(emittedTimestamp, true).clear();
+        emittedVersion = output.selectionVersion();
+        // A relay labels its output by the highest version so far, so no later output may cover less.
+        incompleteParts
+                .values()
+                .forEach(later -> later.values().removeIf(other -> other.selectionVersion() < emittedVersion));
+        receiver.accept(output);
     }
 
     long getIncompleteBytes() {
