@@ -32,6 +32,8 @@ import java.util.function.Supplier;
 final class NotNullChecks {
     private final Backend backend;
     private final Waiter waiter;
+    
+    /** Has only committed columns, because the index of an added one can pass to another by ROLLBACK TO or concurrent DDL. */
     private final Map<TableColumn, Long> scanTimestamps = new HashMap<>();
 
     /** The columns that a statement among the transaction's writes checks instead. */
@@ -100,20 +102,18 @@ final class NotNullChecks {
                             || statistics.get().stream()
                                     .anyMatch(shard -> getNullTimestamp(shard, column) > scanTimestamp))) {
                 scanColumn(snapshot, column, next.getTable(column.tableId));
-                scanTimestamps.put(column, snapshot.timestamp());
+                if (column.columnIndex < snapshot.catalog().getTable(column.tableId).columns().size()) {
+                    scanTimestamps.put(column, snapshot.timestamp());
+                }
             }
         }
     }
 
-    /** Every row has NULL in a column that is not stored yet. */
     private static long getNullTimestamp(ShardStatistics shard, TableColumn column) {
         TableStatistics table = shard.tables().get(column.tableId);
-        if (table == null) {
-            return Long.MAX_VALUE;
-        }
-        return column.columnIndex < table.nullTimestamps().size()
+        return table != null && column.columnIndex < table.nullTimestamps().size()
                 ? table.nullTimestamps().get(column.columnIndex)
-                : table.changeTimestamp();
+                : Long.MAX_VALUE;
     }
 
     private void scanColumn(Snapshot snapshot, TableColumn column, CatalogTable table) {

@@ -183,6 +183,22 @@ final class PendingCatalogTest {
                 .isEqualTo("ok");
     }
 
+    @Test
+    void checksAnAddedColumnThatHasTheIndexOfAnUndoneOne() {
+        SqlSession block = backend.openSession();
+        for (String statement : List.of(
+                "BEGIN",
+                "SAVEPOINT attempt",
+                "ALTER TABLE rates ADD branch int DEFAULT 5",
+                "ALTER TABLE rates ALTER branch SET NOT NULL",
+                "ROLLBACK TO attempt")) {
+            block.execute(SqlParser.parse(statement).getFirst(), List.of());
+        }
+
+        assertThat(findOutcome(block, "ALTER TABLE rates ADD branch int NOT NULL; COMMIT"))
+                .isEqualTo("23502");
+    }
+
     private String commitWithSlowCheck(String write, String concurrentScript) {
         return findOutcome(openSlowSession(concurrentScript), "DROP VIEW scratch; " + write);
     }
