@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 final class NotNullChecks {
     private final Backend backend;
     private final Waiter waiter;
-    
+
     /** Has only committed columns, because the index of an added one can pass to another by ROLLBACK TO or concurrent DDL. */
     private final Map<TableColumn, Long> scanTimestamps = new HashMap<>();
 
@@ -102,7 +102,8 @@ final class NotNullChecks {
                             || statistics.get().stream()
                                     .anyMatch(shard -> getNullTimestamp(shard, column) > scanTimestamp))) {
                 scanColumn(snapshot, column, next.getTable(column.tableId));
-                if (column.columnIndex < snapshot.catalog().getTable(column.tableId).columns().size()) {
+                if (column.columnIndex
+                        < snapshot.catalog().getTable(column.tableId).columns().size()) {
                     scanTimestamps.put(column, snapshot.timestamp());
                 }
             }

@@ -33,6 +33,8 @@ public final class Waiter {
 
     private final QueryResources resources;
     private final String userName;
+    private final QueryMemory.Reservation chunkMemory;
+    private final QueryMemory.Reservation predictionMemory;
     private final Runnable accessCheck;
     private volatile boolean isClosed;
     private long lastCheckNanos;
@@ -48,6 +50,8 @@ public final class Waiter {
     public Waiter(QueryResources resources, String userName, Runnable accessCheck) {
         this.resources = resources;
         this.userName = userName;
+        predictionMemory = resources.heap().openReservation(userName);
+        chunkMemory = resources.heap().openReservation(userName, predictionMemory::getSizeBytes);
         this.accessCheck = accessCheck;
         beginStatement(0);
     }
@@ -56,9 +60,21 @@ public final class Waiter {
         return userName;
     }
 
-    /** Opens an empty reservation of the user's heap memory, which the caller closes. */
+    /** Opens an empty reservation of the user's heap memory, which the caller closes. Its refusal counts the open transaction's writes as a part of the request. */
     public QueryMemory.Reservation openHeapReservation() {
-        return resources.heap().openReservation(userName);
+        return resources
+                .heap()
+                .openReservation(userName, () -> chunkMemory.getSizeBytes() + predictionMemory.getSizeBytes());
+    }
+
+    /** Returns the reservation of the open transaction's changes that are not uploaded. */
+    public QueryMemory.Reservation getChunkMemory() {
+        return chunkMemory;
+    }
+
+    /** Returns the reservation for predicting the outcomes of the open transaction's writes. */
+    public QueryMemory.Reservation getPredictionMemory() {
+        return predictionMemory;
     }
 
     public QueryMemory.Reservation openNativeReservation() {

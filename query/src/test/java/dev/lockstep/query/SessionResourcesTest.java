@@ -55,6 +55,20 @@ final class SessionResourcesTest {
                 .isNotEqualTo("ok");
     }
 
+    @Test
+    void invitesNoRetryOfAStatementWhoseOwnTransactionHoldsTheMemory() {
+        runScript(
+                backend.openSession(),
+                "CREATE TABLE notes AS SELECT repeat(md5(id::text), 100) AS note FROM generate_series(1, 3400) id");
+        QueryMemory heap = new QueryMemory("heap", 96 << 20);
+        SqlSession session = openSession(heap);
+        runScript(session, "BEGIN; CREATE TABLE copied AS TABLE notes" + "; INSERT INTO copied TABLE notes".repeat(2));
+
+        try (QueryMemory.Reservation pages = session.getWaiter().openHeapReservation()) {
+            assertThatThrownBy(() -> pages.resize(47 << 20)).hasMessageContaining("narrow it");
+        }
+    }
+
     private SqlSession openSession(QueryMemory heap) {
         QueryResources shared = QueryResources.PROCESS;
         return new SqlSession(

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,21 +43,27 @@ public final class QueryMemory {
     public final class Reservation implements AutoCloseable {
         private final String userName;
         private final AtomicLong sizeBytes = new AtomicLong();
+        private final LongSupplier relatedBytes;
         private Cleaner.@Nullable Cleanable cleanable;
 
-        private Reservation(String userName) {
+        private Reservation(String userName, LongSupplier relatedBytes) {
             this.userName = userName;
+            this.relatedBytes = relatedBytes;
+        }
+
+        public long getSizeBytes() {
+            return sizeBytes.get();
         }
 
         /**
          * Sets the size.
          *
-         * @throws AbortedException with LIMIT_EXCEEDED if this holder needs most of its user's limit, or with OVERLOADED if
+         * @throws AbortedException with LIMIT_EXCEEDED if its request needs most of its user's limit, or with OVERLOADED if
          *     others hold the memory; the size is then unchanged
          */
         public synchronized void resize(long newSizeBytes) {
             if (newSizeBytes != sizeBytes.get()) {
-                updateShare(userName, sizeBytes, newSizeBytes);
+                updateShare(userName, sizeBytes, newSizeBytes, relatedBytes);
                 if (cleanable == null) {
                     cleanable = CLEANER.register(this, createRelease(userName, sizeBytes));
                 }
@@ -78,7 +85,12 @@ public final class QueryMemory {
     }
 
     public Reservation openReservation(String userName) {
-        return new Reservation(userName);
+        return openReservation(userName, () -> 0);
+    }
+
+    /** {@code relatedBytes} gives the size of the other reservations that a retry of the request would need too. */
+    public Reservation openReservation(String userName, LongSupplier relatedBytes) {
+        return new Reservation(userName, relatedBytes);
     }
 
     public long getLimitBytes() {
@@ -99,10 +111,11 @@ public final class QueryMemory {
     }
 
     private Runnable createRelease(String userName, AtomicLong share) {
-        return () -> updateShare(userName, share, 0);
+        return () -> updateShare(userName, share, 0, () -> 0);
     }
 
-    private synchronized void updateShare(String userName, AtomicLong share, long newSizeBytes) {
+    private synchronized void updateShare(
+            String userName, AtomicLong share, long newSizeBytes, LongSupplier relatedBytes) {
         long addedBytes = newSizeBytes - share.get();
         long userBytes = usedBytesByUser.getOrDefault(userName, 0L) + addedBytes;
         int sixteenths = newSizeBytes <= MAX_SMALL_RESERVATION_BYTES
@@ -113,7 +126,8 @@ public final class QueryMemory {
                         || usedBytes.get() + addedBytes > getLimitBytes() / 16 * sixteenths
                         || newSizeBytes > userLimitBytes)) {
             refusalCount++;
-            throw new AbortedException(createRefusal(userName, newSizeBytes, userBytes - newSizeBytes));
+            long neededBytes = newSizeBytes + relatedBytes.getAsLong();
+            throw new AbortedException(createRefusal(userName, neededBytes, userBytes - neededBytes));
         }
         if (addedBytes > 0 && !budget.admitsGrowth(newSizeBytes, addedBytes)) {
             refusalCount++;

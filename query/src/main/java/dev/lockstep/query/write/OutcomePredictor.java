@@ -107,7 +107,7 @@ final class OutcomePredictor implements AutoCloseable {
         this.rowChecks = rowChecks;
         this.backend = backend;
         this.waiter = waiter;
-        reservation = waiter.openHeapReservation();
+        reservation = waiter.getPredictionMemory();
     }
 
     /** Returns the findings for all tables so far. Those of a statement are valid only directly after its first evaluation. */

@@ -82,7 +82,7 @@ public final class PendingWrites {
         this.context = context;
         this.backend = backend;
         this.waiter = waiter;
-        this.reservation = waiter.openHeapReservation();
+        this.reservation = waiter.getChunkMemory();
         outcomes = createOutcomes();
     }
 
