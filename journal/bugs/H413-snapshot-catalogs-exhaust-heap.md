@@ -4,7 +4,7 @@
 
 **Cause.** The cache weighed a decoded catalog by its compressed encoding, and concurrent first reads each decoded their own.
 
-**Fix.** It uses the estimate that limits the definitions, and concurrent reads share one load. Each transaction that reads a snapshot counts the catalog's size above 2 MB
+**Fix.** It uses the estimate that limits the definitions, and concurrent reads share one load. Each transaction that reads a snapshot counts the catalog's size
 towards its query heap, since the cache may drop it meanwhile.
 
 **Cost.** Transactions that share one large catalog each count it, so fewer of them run at once before `overloaded`.

@@ -63,7 +63,11 @@ final class ReleasedStorageIT {
     @ParameterizedTest
     @CsvSource({"archive, last", "backup, backup"})
     void restoresEachLocation(String location, String resultsName) throws Exception {
-        verifyContents(restoreCluster(location), resultsName);
+        Database database = restoreCluster(location);
+        verifyContents(database, resultsName);
+
+        waitUntil(() -> database.execute("ALTER MATERIALIZED VIEW IF EXISTS branch_totals RENAME TO renamed_totals"));
+        verifyResults(database, "snapshot", " AS OF " + database.queryLong("SELECT timestamp FROM lockstep.snapshots"));
     }
 
     private Database restoreCluster(String location) throws Exception {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -72,19 +73,30 @@ final class SnapshotMemoryIT {
                     .isEqualTo(7);
         }
 
-        List<Connection> blocks = new ArrayList<>();
-        try {
-            assertThatThrownBy(() -> {
-                        for (String timestamp : database.queryRows("SELECT timestamp FROM lockstep.snapshots")) {
-                            blocks.add(database.factory().connect());
-                            blocks.getLast().setAutoCommit(false);
-                            Database.queryRows(blocks.getLast(), "SELECT rate FROM rates AS OF " + timestamp);
-                        }
-                    })
+        runInOpenSessions("SELECT rate FROM rates AS OF ");
+        for (String retainingPrefix : List.of(
+                "BEGIN; SELECT rate FROM rates AS OF ",
+                "BEGIN; INSERT INTO rates SELECT rate FROM rates AS OF ",
+                "DECLARE held CURSOR WITH HOLD FOR SELECT rate FROM rates AS OF ")) {
+            assertThatThrownBy(() -> runInOpenSessions(retainingPrefix))
+                    .as(retainingPrefix)
                     .hasFieldOrPropertyWithValue("SQLState", "53000");
+        }
+    }
+
+    /** Runs {@code prefix} with each snapshot's timestamp, in sessions that stay open until the last has run. */
+    private void runInOpenSessions(String prefix) throws Exception {
+        List<Connection> sessions = new ArrayList<>();
+        try {
+            for (String timestamp : database.queryRows("SELECT timestamp FROM lockstep.snapshots")) {
+                sessions.add(database.factory().connect());
+                try (Statement statement = sessions.getLast().createStatement()) {
+                    statement.execute(prefix + timestamp);
+                }
+            }
         } finally {
-            for (Connection block : blocks) {
-                block.close();
+            for (Connection session : sessions) {
+                session.close();
             }
         }
     }

@@ -18,6 +18,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.PreparedPlan;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.query.SqlSession;
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -105,6 +106,53 @@ class SchemaChangeTest {
             transaction.commit().join();
         }
         assertThat(query("SELECT id, fee FROM @ WHERE fee IS NOT NULL")).containsExactly(List.of(4L, 25L));
+    }
+
+    @Test
+    void refusesOnlyTheLineThatOmitsAnAddedRequiredColumn() {
+        String line = "{'changes':[{'op':'insert','table':'" + name + "','row':{'id':%d,'balance':0%s}}]}\n";
+        TestHttpClient http = cluster.createHttpClient(1);
+        String path = http.openEpoch(name, 1);
+        String firstReply = http.post(path + 1, line.formatted(3, "")).body();
+        addRequiredColumn();
+
+        String lines = line.formatted(3, "") + line.formatted(4, ",'fee':5") + line.formatted(5, "");
+        assertThat(http.post(path + 1, lines).body()).startsWith(firstReply).contains("line 3");
+        assertThat(http.post("/v1/transactions", line.formatted(6, ",'fee':5") + line.formatted(7, ""))
+                        .body())
+                .contains("line 2");
+        assertThat(query("SELECT id FROM @ WHERE id > 2 ORDER BY id"))
+                .containsExactly(List.of(3L), List.of(4L), List.of(6L));
+    }
+
+    @Test
+    @KnownBug(id = "R832", failure = "cannot be null|not-null|NULL")
+    void keepsAJavaProducerAfterAnInsertThatOmitsAnAddedRequiredColumn() {
+        addRequiredColumn();
+        TableDefinition table = client.getTable(name);
+        Producer producer = client.createProducer(name, 1);
+        try {
+            assertThatThrownBy(() -> producer.beginTransaction()
+                            .insert(table)
+                            .set("id", 3L)
+                            .set("balance", 0)
+                            .commit()
+                            .join())
+                    .hasMessageContaining("fee");
+            producer.beginTransaction()
+                    .insert(table)
+                    .set("id", 4L)
+                    .set("balance", 0)
+                    .set("fee", 5L)
+                    .commit()
+                    .join();
+        } finally {
+            producer.abort();
+        }
+    }
+
+    private void addRequiredColumn() {
+        execute("ALTER TABLE @ ADD fee bigint NOT NULL DEFAULT 0; ALTER TABLE @ ALTER fee DROP DEFAULT");
     }
 
     /** Writes as a restarted process would, with the table's current definition. */

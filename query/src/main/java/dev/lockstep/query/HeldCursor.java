@@ -4,6 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.query.budget.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class HeldCursor implements RowCursor {
     private final RowCursor cursor;
     private final @Nullable LockstepException error;
+    private final QueryMemory.Reservation catalogMemory;
     private boolean isClosed;
 
-    HeldCursor(RowCursor cursor, @Nullable LockstepException error) {
+    /** {@code catalogMemory} counts the catalog of a named snapshot, which the cursor keeps beyond its transaction. */
+    HeldCursor(RowCursor cursor, @Nullable LockstepException error, QueryMemory.Reservation catalogMemory) {
+        this.catalogMemory = catalogMemory;
         this.cursor = cursor;
         this.error = error;
     }
@@ -65,6 +69,7 @@ final class HeldCursor implements RowCursor {
     @Override
     public void close() {
         isClosed = true;
+        catalogMemory.close();
         cursor.close();
     }
 }

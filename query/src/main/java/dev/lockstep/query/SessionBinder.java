@@ -248,6 +248,15 @@ final class SessionBinder {
         return bound.statement();
     }
 
+    /** Frees the catalogs of the last statement. */
+    void forgetLastBinding() {
+        lastCatalog = Catalog.EMPTY;
+        lastTargetCatalog = Catalog.EMPTY;
+        lastAccessCheck = () -> {
+            throw new IllegalStateException("no statement was bound since the transaction ended");
+        };
+    }
+
     private void recordBinding(
             BoundStatement bound, Catalog catalog, Catalog targetCatalog, IntPredicate isUncommitted) {
         lastGrants = bound.requiredGrants();

@@ -291,6 +291,10 @@ final class SessionTransaction implements WriteContext {
 
     /** Lets the next read choose another snapshot. Unless the transaction ends, nothing may have been read from this one. */
     void releaseSnapshot() {
+        if (snapshot != null && snapshot.stored() != null) {
+            // Its catalog is no longer counted.
+            binder.forgetLastBinding();
+        }
         if (holdRelease != null) {
             holdRelease.run();
             holdRelease = null;

@@ -38,6 +38,11 @@ public record Snapshot(
         this(timestamp, catalog, false);
     }
 
+    /** See {@link StoredRelations#getCatalogHeapBytes}. Other snapshots share the gateway's catalogs. */
+    long getStoredCatalogBytes() {
+        return stored == null ? 0 : stored.getCatalogHeapBytes();
+    }
+
     /** Returns whether the catalog may have relations that were dropped after the timestamp. */
     boolean hasRestoredRelations() {
         return stored != null || catalog.withoutRestoredTables() != catalog;

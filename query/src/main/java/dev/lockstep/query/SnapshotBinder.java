@@ -215,7 +215,10 @@ record SnapshotBinder(
     private @Nullable Statement tryBindAt(Snapshot snapshot, boolean reportsDenial) {
         try {
             Statement statement = bindAt(snapshot);
-            backend.checkUpgraded(snapshot.catalog(), binder.getLastGrants());
+            // No upgrade changes the catalog or the rows of a named snapshot.
+            if (snapshot.stored() == null) {
+                backend.checkUpgraded(snapshot.catalog(), binder.getLastGrants());
+            }
             return statement;
         } catch (LockstepException failure) {
             if (reportsDenial && failure.getCode() == ErrorCode.PERMISSION_DENIED) {

@@ -280,8 +280,16 @@ public final class SqlSession {
             ReadOptions options = settings.getReadOptions(seenTimestamp);
             LockstepException error =
                     HeldCursor.findError(runSelect(select, options).cursor());
-            Rows rows = runSelect(select, options);
-            HeldCursor cursor = new HeldCursor(rows.cursor(), error);
+            QueryMemory.Reservation catalogMemory = waiter.openHeapReservation();
+            catalogMemory.resize(getSnapshotOrConstant().getStoredCatalogBytes());
+            Rows rows;
+            try {
+                rows = runSelect(select, options);
+            } catch (RuntimeException failure) {
+                catalogMemory.close();
+                throw failure;
+            }
+            HeldCursor cursor = new HeldCursor(rows.cursor(), error, catalogMemory);
             openTransaction().addHeldCursor(cursor);
             return new Rows(rows.tag(), rows.columns(), cursor);
         });

@@ -5,6 +5,7 @@ import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.json.JsonTransactionReader;
 import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one request's lines into the segments of a stream. The request's thread owns it. */
@@ -155,7 +157,32 @@ final class TransactionUpload {
         CatalogTable table =
                 producerId == null ? findCurrentTable(spellings) : findProducerTable(producerId, spellings);
         parsedTables = Sets.union(parsedTables, Set.of(table)).immutableCopy();
-        return new TargetTable(table.definition(), table.defaults(), table.getOriginalColumnCount());
+        return new TargetTable(table.definition(), table.defaults(), getMinInsertWidth(table));
+    }
+
+    /** Only a retry may omit an added column that needs a value, since it may have been applied before that. */
+    private int getMinInsertWidth(CatalogTable table) {
+        List<Column> columns = table.definition().columns();
+        int requiredWidth = IntStream.range(table.getOriginalColumnCount(), columns.size())
+                .filter(index -> !columns.get(index).nullable()
+                        && table.defaults().get(index) instanceof Expression.Literal literal
+                        && literal.value() == null)
+                .map(index -> index + 1)
+                .max()
+                .orElse(0);
+        if (requiredWidth > 0 && producerId != null) {
+            loadOriginal(producerId);
+        }
+        return requiredWidth > 0 && original == null ? requiredWidth : table.getOriginalColumnCount();
+    }
+
+    private void loadOriginal(String producer) {
+        if (original == null) {
+            original = gateway.getIngest()
+                    .findOriginal(producer, getSequence())
+                    .join()
+                    .orElse(null);
+        }
     }
 
     /**
@@ -233,12 +260,7 @@ final class TransactionUpload {
     }
 
     private Optional<CatalogTable> findOriginalTable(String producer, List<String> spellings, DroppedTables dropped) {
-        if (original == null) {
-            original = gateway.getIngest()
-                    .findOriginal(producer, getSequence())
-                    .join()
-                    .orElse(null);
-        }
+        loadOriginal(producer);
         if (original != null) {
             for (String name : spellings) {
                 CatalogTable droppedTable = dropped.findTable(name, original.timestamp());

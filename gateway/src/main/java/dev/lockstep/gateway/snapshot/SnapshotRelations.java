@@ -11,9 +11,6 @@ import dev.lockstep.query.Snapshot;
 record SnapshotRelations(
         ExportContext context, long timestamp, ExportManifest manifest, ExportReader.SizedCatalog sized)
         implements Snapshot.StoredRelations {
-    /** The cache holds many catalogs of this size, so their readers share them. */
-    private static final long UNCOUNTED_CATALOG_BYTES = 2 << 20;
-
     @Override
     public RowScan openScan(ReadRequest request) {
         ExportManifest.Relations relations = (ExportManifest.Relations) manifest.content();
@@ -36,6 +33,6 @@ record SnapshotRelations(
 
     @Override
     public long getCatalogHeapBytes() {
-        return Math.max(0, sized.heapBytes() - UNCOUNTED_CATALOG_BYTES);
+        return sized.heapBytes();
     }
 }

@@ -24,6 +24,9 @@ public final class DefinitionLimits {
 
     private static final int BYTES_PER_EXPRESSION = 96;
 
+    /** The objects of a decoded column, beyond what its encoding accounts for. */
+    private static final long BYTES_PER_COLUMN = 64;
+
     // The measured heap of one shard's objects, with uncompressed references.
     private static final long BYTES_PER_OPERATOR = 1300;
     private static final long BYTES_PER_VIEW = 2700;
@@ -65,7 +68,8 @@ public final class DefinitionLimits {
     /** Returns the heap that a decoded {@code catalog} takes if it shares nothing with another. */
     public static long estimateHeapBytes(Catalog catalog) {
         return catalog.relations.listValues().stream()
-                        .mapToLong(DefinitionLimits::estimateBytes)
+                        .mapToLong(entry -> estimateBytes(entry)
+                                + BYTES_PER_COLUMN * entry.relation().columns().size())
                         .sum()
                 + BYTES_PER_GRANT
                         * catalog.users.listValues().stream()
