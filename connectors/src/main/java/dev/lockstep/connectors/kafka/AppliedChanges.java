@@ -91,8 +91,12 @@ final class AppliedChanges {
      * that exists after a truncation has a change of its own. A row that follows a later change in its partition is a repetition.
      */
     boolean isOutdated(PartitionQueue queue, SnapshotRow row) {
-        return hasChangeAfter(queue, row)
-                || row.getStreamLsn() < positions.getPosition(TRUNCATION_PREFIX + queue.getTopic());
+        return hasChangeAfter(queue, row) || row.getStreamLsn() < getTruncationLsn(queue.getTopic());
+    }
+
+    /** Returns the commit LSN of the last applied truncation in topic, or 0. */
+    long getTruncationLsn(String topic) {
+        return positions.getPosition(TRUNCATION_PREFIX + topic);
     }
 
     /** Returns whether the last applied change of queue follows row in the stream. */

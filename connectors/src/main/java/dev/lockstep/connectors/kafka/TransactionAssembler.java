@@ -70,6 +70,7 @@ final class TransactionAssembler implements RecordHandler {
     private final SnapshotTracker snapshot;
     private final SnapshotSuccession succession;
     private final AddedPartitions addedPartitions;
+    private final TruncatedChunks truncatedChunks;
     private final String transactionTopic;
     private final String topicPrefix;
     private final Map<String, DebeziumWriter> tablesByTopic = new HashMap<>();
@@ -114,6 +115,7 @@ final class TransactionAssembler implements RecordHandler {
                 Boolean.parseBoolean(context.getOption("snapshot_delivered")),
                 limits.quietInterval());
         addedPartitions = new AddedPartitions(state, positions, appliedChanges, tableQueues);
+        truncatedChunks = new TruncatedChunks(context.getCluster(), state, positions, appliedChanges);
         succession = new SnapshotSuccession(
                 context.getCluster(),
                 state,
@@ -458,7 +460,9 @@ final class TransactionAssembler implements RecordHandler {
         if (!row.isIncremental()) {
             snapshot.addRow(queue.getTopic(), row);
         }
-        if (appliedChanges.isOutdated(queue, row) || addedPartitions.checkLateRow(queue, row)) {
+        if (appliedChanges.isOutdated(queue, row)
+                || addedPartitions.checkLateRow(queue, row)
+                || truncatedChunks.checkRow(queue, row, requireNonNull(tablesByTopic.get(queue.getTopic())))) {
             removeEvent(queue);
         } else {
             applyEvent(queue, row.change());

@@ -1,14 +1,17 @@
 package dev.lockstep.connectors.sink;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.ConnectorTask;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.IntervalTimer;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
@@ -95,7 +98,9 @@ public final class Sink implements Connector {
                 if (event == lastConsistent
                         && (target.getCursor() == null || target.hasChanges() || commitTimer.restartIfElapsed())) {
                     // The cached catalog may not show yet that the sink was dropped.
-                    context.checkActive(cluster.fetchCatalog());
+                    Catalog catalog = cluster.fetchCatalog();
+                    context.checkActive(catalog);
+                    checkColumnTypes(catalog, views);
                     target.commitChanges(event.getCursor());
                     hasRefusedRow = false;
                     context.reportPosition(Long.toString(event.timestamp()));
@@ -109,6 +114,16 @@ public final class Sink implements Connector {
             Cursor cursor = target.getCursor();
             if (cursor != null && holdTimer.restartIfElapsed()) {
                 holdHistory(cursor.timestamp());
+            }
+        }
+    }
+
+    /** A view of an earlier release can lose a column's length or precision when it is bound again, and its feed continues. */
+    private static void checkColumnTypes(Catalog catalog, List<CatalogView> views) {
+        for (CatalogView view : views) {
+            if (!Lists.transform(catalog.getRelation(view.id()).columns(), Column::type)
+                    .equals(Lists.transform(view.columns(), Column::type))) {
+                throw ConnectorException.createTransient("a column of view \"%s\" has got another type", view.name());
             }
         }
     }

@@ -4,6 +4,7 @@ import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.ConnectorPausedException;
 import dev.lockstep.core.Cursor;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.sequencer.ClusterHistory;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a sink may take a target, and from which cursor it continues. It takes the target of an earlier sink of the same
  * cluster and name, without the cursor. It takes that of a discarded history or a copy of the cluster only after a RESUME that is
- * later than its owner's, so each RESUME moves a target at most once. A promotion takes only the target of its old primary.
+ * later than its owner's, so each RESUME moves a target at most once. A promotion takes only a target that its old primary has or could take.
  */
 public final class SinkOwnership {
     private final ConnectorContext context;
@@ -80,7 +81,9 @@ public final class SinkOwnership {
         Map<Long, Long> promotionTimes = context.getDefinition().getPredecessors();
         long resumeMillis = promotionTimes.isEmpty()
                 ? context.getResumeMillis()
-                : promotionTimes.getOrDefault(owner.incarnationId(), 0L);
+                : promotionTimes.getOrDefault(
+                        owner.incarnationId(),
+                        Long.parseLong(context.getOption(CatalogConnector.RESUME_BEFORE_PROMOTION_MILLIS, "0")));
         return resumeMillis > owner.resumeMillis();
     }
 

@@ -46,7 +46,9 @@ final class DebeziumHistory {
         /** Topic a gets another partition, so keys move. */
         ADDED_PARTITION,
         /** Kafka Connect loses its offsets, and takes no snapshot. */
-        LOST_POSITION
+        LOST_POSITION,
+        /** The rows that a transaction has truncated follow it, as the chunk of an incremental snapshot. */
+        TRUNCATED_CHUNK
     }
 
     record KafkaRecord(
@@ -166,7 +168,14 @@ final class DebeziumHistory {
             if (variant == Variant.ADDED_PARTITION && index == 1) {
                 addedPartitionIndex = Math.min(addedPartitionIndex, records.size());
             }
-            addTransaction(true);
+            Map<String, Integer> chunk = new TreeMap<>(upstreamRows);
+            Set<String> truncatedTables = addTransaction(true);
+            if (variant == Variant.TRUNCATED_CHUNK) {
+                chunk.keySet()
+                        .removeIf(
+                                key -> upstreamRows.containsKey(key) || !truncatedTables.contains(key.substring(0, 1)));
+                addRows(chunk, commitLsn, lsn, true);
+            }
             // A snapshot's rows can bring the unknown amounts before or after the following transactions.
             consistentContents.addAll(List.of(listExpectedRows(), listUpstreamRows()));
             if (random.nextBoolean()) {
@@ -210,7 +219,9 @@ final class DebeziumHistory {
         }
     }
 
-    private void addTransaction(boolean isDelivered) {
+    /** Returns the tables that the transaction truncates. */
+    private Set<String> addTransaction(boolean isDelivered) {
+        Set<String> truncatedTables = new HashSet<>();
         long commitMillis = ++timeMillis;
         addRecord(TRANSACTION_PARTITION, null, "{'status':'BEGIN'}");
         Map<String, Integer> countsByTable = new HashMap<>();
@@ -221,6 +232,7 @@ final class DebeziumHistory {
             int amount = 1 + random.nextInt(1000);
             if (isDelivered && random.nextInt(8) == 0) {
                 operation = "t";
+                truncatedTables.add(table);
             }
             // Before the first snapshot is delivered, it has every row.
             boolean isUnchanged = variant == Variant.UNCHANGED_VALUES
@@ -266,6 +278,7 @@ final class DebeziumHistory {
                                         .map(count -> "{'data_collection':'s.%s','event_count':%d}"
                                                 .formatted(count.getKey(), count.getValue()))
                                         .collect(Collectors.joining(","))));
+        return truncatedTables;
     }
 
     /** A truncation has no record key, and key only chooses its partition. */

@@ -90,6 +90,25 @@ final class DebeziumReplayTest {
         }
     }
 
+    @Test
+    void omitsAChunkThatFollowsATruncationButNotTheNextSnapshot() {
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(
+                    List.of(createChange(2, "t", 0), createCommit(2, 1), createIncrementalRow(PARTITION, 21)));
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("its chunk is omitted");
+
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).isEmpty();
+            source.addRecords(
+                    List.of(createChange(3, "u", 0), createCommit(3, 1), createIncrementalRow(PARTITION, 31)));
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).containsExactly("a|0|3", "a|1|5");
+        }
+    }
+
     /** Debezium has missed transaction 2. Its first transaction afterward changes only a table that the source omits. */
     @Test
     @KnownBug(id = "L929", failure = "the failure after the lost position")

@@ -226,6 +226,35 @@ final class DebeziumValueTest {
                 .containsExactly("1");
     }
 
+    /** The first record stands for another partition's. */
+    @Test
+    void requiresAColumnOnlyOfTheChangesAfterItsSnapshotRow() {
+        createSource(
+                "(id int PRIMARY KEY, region text)",
+                "{'op':'r','after':{'id':1,'region':'north'},'ts_us':20,'source':{'snapshot':'incremental'}}",
+                "{'op':'u','after':{'id':2},'ts_us':10}",
+                "{'op':'u','after':{'id':3},'ts_us':30}");
+
+        waitForError("offset=2: the change lacks column \"region\"");
+        waitForRows("1|north", "2|null");
+    }
+
+    /** The upstream has changed the key 1 to 2, and its replica identity is an index on body. */
+    @Test
+    @KnownBug(id = "W868", failure = "the rows after the update")
+    void neverKeepsTheOldKeyOfAnUpdateUnderAnIdentityIndex() {
+        createSource(
+                "(id int PRIMARY KEY, body text)",
+                "{'op':'r','after':{'id':1,'body':'a'}}",
+                "{'op':'u','after':{'id':2,'body':'a'}}",
+                "junk");
+
+        waitForError("malformed");
+        assertThat(CLUSTER.queryRows("TABLE " + name))
+                .as("the rows after the update")
+                .hasSize(1);
+    }
+
     @Test
     void continuesIfTheTableGetsAColumnBeforeTheUpstream() {
         createSource("(id int PRIMARY KEY)", "{'op':'c','after':{'id':1}}");

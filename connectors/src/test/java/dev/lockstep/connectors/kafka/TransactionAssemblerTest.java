@@ -27,10 +27,11 @@ final class TransactionAssemblerTest {
 
     private static final String SNAPSHOT_GAP = "is of a new snapshot";
     private static final String LATE_ROW_GAP = "has got more partitions";
+    private static final String CHUNK_GAP = "its chunk is omitted";
     private static final String LOST_POSITION_GAP = "has lost its position";
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("lockstep.seedCount", 14));
+        return IntStream.range(0, Integer.getInteger("lockstep.seedCount", 16));
     }
 
     /** Every visible state is an upstream commit, and neither the gaps nor the last rows depend on the order of the fetches. */
@@ -39,8 +40,9 @@ final class TransactionAssemblerTest {
     void appliesOneLogEquallyInAnyInterleaving(int seed) {
         Random random = new Random(seed);
         LaterSnapshot laterSnapshot = LaterSnapshot.values()[seed % LaterSnapshot.values().length];
-        Variant variant =
-                seed < PLAIN_SEED_COUNT ? Variant.NONE : Variant.values()[1 + seed % (Variant.values().length - 1)];
+        Variant variant = seed < PLAIN_SEED_COUNT
+                ? Variant.NONE
+                : Variant.values()[1 + (seed + seed / 4) % (Variant.values().length - 1)];
         DebeziumHistory history = new DebeziumHistory(random, laterSnapshot, variant);
         for (int index = 0; index < INTERLEAVING_COUNT; index++) {
             // The first run finds the whole log, and the last one commits each change as a part.
@@ -50,6 +52,10 @@ final class TransactionAssemblerTest {
                 // Only the repeated batch has late rows, and only in some orders.
                 if (variant == Variant.ADDED_PARTITION) {
                     gaps.removeAll(List.of(LATE_ROW_GAP));
+                }
+                // A later truncation can make the chunk outdated first.
+                if (variant == Variant.TRUNCATED_CHUNK) {
+                    gaps.removeAll(List.of(CHUNK_GAP));
                 }
                 if (variant == Variant.LOST_POSITION) {
                     assertThat(gaps.removeFirst()).isEqualTo(LOST_POSITION_GAP);
@@ -157,7 +163,7 @@ final class TransactionAssemblerTest {
                 source.fetchRecords(
                         source.partitions.get(random.nextInt(source.partitions.size())), 1 + random.nextInt(4));
             } catch (ConnectorException gap) {
-                String kind = Stream.of(SNAPSHOT_GAP, LATE_ROW_GAP, LOST_POSITION_GAP)
+                String kind = Stream.of(SNAPSHOT_GAP, LATE_ROW_GAP, LOST_POSITION_GAP, CHUNK_GAP)
                         .filter(gap.toString()::contains)
                         .findFirst()
                         .orElseThrow(() -> gap);

@@ -59,6 +59,9 @@ public record CatalogConnector(
      */
     public static final String PREDECESSORS = "predecessors";
 
+    /** The option that is the {@link #RESUME_MILLIS} before the first promotion in {@link #PREDECESSORS}. */
+    public static final String RESUME_BEFORE_PROMOTION_MILLIS = "resume_before_promotion_millis";
+
     /** The offsets that the last ACCEPT GAP has named, as {@code partition:offset,...}. */
     public static final String ACCEPTED_OFFSETS = "accepted_offsets";
 

@@ -45,6 +45,10 @@ public enum ConnectorActivation {
         long resumeMillis = Math.max(wallMillis, connector.getResumeMillis() + 1);
         SequencedMap<Long, Long> predecessors = connector.getPredecessors();
         if (this == PROMOTE) {
+            if (predecessors.isEmpty()) {
+                activated = activated.withOption(
+                        CatalogConnector.RESUME_BEFORE_PROMOTION_MILLIS, Long.toString(connector.getResumeMillis()));
+            }
             predecessors.put(connector.getIncarnationId(), resumeMillis);
         } else if (!connector.isTombstone()) {
             predecessors.clear();

@@ -35,6 +35,7 @@ final class ConnectorOptions {
                             CatalogConnector.INCARNATION_ID,
                             CatalogConnector.RESUME_MILLIS,
                             CatalogConnector.PREDECESSORS,
+                            CatalogConnector.RESUME_BEFORE_PROMOTION_MILLIS,
                             CatalogConnector.ACCEPTED_OFFSETS,
                             CatalogConnector.STARTS_HIDDEN,
                             CatalogConnector.DROPPED_SOURCE_ID,

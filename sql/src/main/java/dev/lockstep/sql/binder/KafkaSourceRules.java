@@ -68,7 +68,8 @@ public final class KafkaSourceRules {
                 !hasValue(source, "envelope", "debezium") || hasValue(source, "all_changes_delivered", "true"),
                 "envelope",
                 "needs every change of a table in its topic, and no record shows what Debezium omits by default. Give it skipped.operations=none"
-                        + " for TRUNCATE, publish partitioned tables with publish_via_partition_root, and copy no INHERITS parent or generated column."
+                        + " for TRUNCATE, publish partitioned tables with publish_via_partition_root, and copy no INHERITS parent, no generated column"
+                        + " and no table with REPLICA IDENTITY USING INDEX."
                         + " To confirm that this has held for all records, set all_changes_delivered = true");
     }
 

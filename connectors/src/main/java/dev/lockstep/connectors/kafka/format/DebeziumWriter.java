@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.connectors.kafka.format.DebeziumChange.Operation;
+import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.PositionStore;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -12,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,20 @@ public final class DebeziumWriter {
 
     public TableDefinition getTable() {
         return table;
+    }
+
+    /** Returns a SQL predicate that selects the row with the key of change's new row. */
+    public String formatKeyPredicate(DebeziumChange change) {
+        StringJoiner predicate = new StringJoiner(" AND ").setEmptyValue("true");
+        for (Map.Entry<String, JsonNode> field : change.newRow().properties()) {
+            Integer column = rows.findColumnIndex(field.getKey());
+            if (column != null && table.primaryKey().contains(column)) {
+                predicate.add(SqlText.quoteIdentifier(
+                                table.columns().get(column).name()) + " = "
+                        + SqlText.quoteLiteral(RowWriter.formatValue(rows.convertValue(column, field.getValue()))));
+            }
+        }
+        return predicate.toString();
     }
 
     public void deleteAllRows() {
@@ -90,9 +106,9 @@ public final class DebeziumWriter {
             }
         }
         if (change.operation() == Operation.READ) {
-            snapshotColumns.addColumns(columns);
+            snapshotColumns.addColumns(columns, change.createdMicros());
         } else if (change.newRow().isObject()) {
-            snapshotColumns.checkColumns(columns);
+            snapshotColumns.checkColumns(columns, change.createdMicros());
         }
         if (unchangedColumns.isEmpty()) {
             rows.insertRow(change.newRow());

@@ -152,16 +152,24 @@ public final class RowWriter {
         return valueCount;
     }
 
-    /** An object or array becomes its JSON text. */
-    private void putValue(ChangeDraft.Role role, int column, JsonNode decoded) {
-        JsonNode value = switch (table.columns().get(column).type().kind()) {
+    JsonNode convertValue(int column, JsonNode decoded) {
+        return switch (table.columns().get(column).type().kind()) {
             // Avro promotes a float to the double of the same value, which the float's shortest text does not denote.
             case DOUBLE -> decoded.isFloat() ? DoubleNode.valueOf(decoded.doubleValue()) : decoded;
             case DATE, TIMESTAMP, TIMESTAMPTZ ->
                 decoded.isTextual() ? new TextNode(LogicalValues.convertIsoYear(decoded.textValue())) : decoded;
             default -> decoded;
         };
-        char[] text = (value.isContainerNode() ? value.toString() : value.asText()).toCharArray();
+    }
+
+    /** An object or array becomes its JSON text. */
+    static String formatValue(JsonNode value) {
+        return value.isContainerNode() ? value.toString() : value.asText();
+    }
+
+    private void putValue(ChangeDraft.Role role, int column, JsonNode decoded) {
+        JsonNode value = convertValue(column, decoded);
+        char[] text = formatValue(value).toCharArray();
         columns.putValue(
                 role, column, value.isContainerNode() ? JsonToken.VALUE_STRING : value.asToken(), text, 0, text.length);
     }

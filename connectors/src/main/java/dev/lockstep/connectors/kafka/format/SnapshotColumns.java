@@ -4,6 +4,8 @@ import dev.lockstep.connectors.source.PositionStore;
 import dev.lockstep.core.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The columns of a table for which Debezium's snapshots had values. A change without one of them would replace its value by the
@@ -15,7 +17,8 @@ final class SnapshotColumns {
     private final String topic;
     private final PositionStore positions;
     private final List<String> localColumnNames;
-    private final BitSet columns = new BitSet();
+    /** By column index, when Debezium created the earliest row with that column, in microseconds, or 0 if that is unknown. */
+    private final Map<Integer, Long> timesByColumn = new TreeMap<>();
 
     SnapshotColumns(TableDefinition table, String topic, PositionStore positions, List<String> localColumnNames) {
         this.localColumnNames = localColumnNames;
@@ -23,30 +26,32 @@ final class SnapshotColumns {
         this.topic = topic;
         this.positions = positions;
         table.listVisibleColumns()
-                .forEach(column -> columns.set(column, positions.getPosition(formatName(column)) != null));
+                .forEach(column -> timesByColumn.compute(column, (_, _) -> positions.getPosition(formatName(column))));
     }
 
     /** Saves the columns of a snapshot's row with the open transaction. */
-    void addColumns(BitSet rowColumns) {
+    void addColumns(BitSet rowColumns, long createdMicros) {
         rowColumns.stream()
-                .filter(column -> !columns.get(column))
-                .forEach(column -> positions.putPosition(formatName(column), 1));
-        columns.or(rowColumns);
+                .filter(column -> createdMicros < timesByColumn.getOrDefault(column, Long.MAX_VALUE))
+                .forEach(column -> {
+                    positions.putPosition(formatName(column), createdMicros);
+                    timesByColumn.put(column, createdMicros);
+                });
     }
 
-    /** Throws if the new row of a change lacks one of the columns. */
-    void checkColumns(BitSet rowColumns) {
-        if (columns.isEmpty() && table.primaryKey().stream().allMatch(rowColumns::get)) {
+    /** Throws if the new row of a change lacks a column of an earlier row. Another partition's row can be later, and have an added column. */
+    void checkColumns(BitSet rowColumns, long createdMicros) {
+        if (timesByColumn.isEmpty() && table.primaryKey().stream().allMatch(rowColumns::get)) {
             checkFirstRow(rowColumns);
         }
-        for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
-            if (!rowColumns.get(column)) {
+        timesByColumn.forEach((column, rowMicros) -> {
+            if (!rowColumns.get(column) && createdMicros >= rowMicros) {
                 throw RecordDecoder.createError(
                         "the change lacks column \"%s\", which the snapshot had, so that is generated or dropped upstream;"
                                 + " drop it from table \"%s\", and set unknown_fields = ignore",
                         table.columns().get(column).name(), table.name());
             }
-        }
+        });
     }
 
     /** Saves the key's columns if the row passes, so that the table may get a column before the upstream does. */
@@ -62,7 +67,7 @@ final class SnapshotColumns {
         }
         BitSet keyColumns = new BitSet();
         table.primaryKey().forEach(keyColumns::set);
-        addColumns(keyColumns);
+        addColumns(keyColumns, 0);
     }
 
     private String formatName(int column) {

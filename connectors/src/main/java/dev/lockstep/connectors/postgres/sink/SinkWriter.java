@@ -61,6 +61,9 @@ public final class SinkWriter implements SinkTarget {
             hasAllTables &= table.checkExisting();
         }
         cursor = cursors.claimTables();
+        for (TargetTable table : tables) {
+            table.widenColumns();
+        }
         guard = new WriteGuard(database, connection);
         connection.commit();
         if (cursor == null) {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.SqlText;
@@ -73,20 +74,53 @@ final class TargetTable {
         return buffer;
     }
 
-    /** Returns whether the table exists. If so, it must be a sink's, with the view's columns. */
+    /** Returns whether the table exists. If so, it must be a sink's, with the view's columns, which may have bounds that the view's have lost. */
     boolean checkExisting() throws SQLException {
-        List<String> existing = queryRows(
-                connection, """
-                SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
-                WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped""", row -> SqlText.quoteIdentifier(row.getString(1)) + " " + row.getString(2), name);
+        List<String> existing = fetchColumnDefinitions();
         List<String> missing = listColumnDefinitions();
         missing.removeAll(existing);
+        missing.removeAll(Lists.transform(existing, TargetTable::removeBounds));
         if (!existing.isEmpty() && !missing.isEmpty()) {
             throw ConnectorException.createPermanent(
                     "table %s exists without the columns %s; drop it, and the sink creates it", name, missing);
         }
         checkNoChildren();
         return !existing.isEmpty();
+    }
+
+    /**
+     * Removes the bounds that would cut or round the view's values. A numeric with the view's scale stays, since it refuses what it cannot
+     * hold, and PostgreSQL alters no column that a view reads.
+     */
+    void widenColumns() throws SQLException {
+        List<String> expected = listColumnDefinitions();
+        for (String definition : fetchColumnDefinitions()) {
+            int index = expected.indexOf(removeBounds(definition));
+            if (index >= 0 && !expected.contains(definition)) {
+                DataType type = getTargetType(index);
+                if (!type.isFixedPoint() || !definition.endsWith("," + type.scale() + ")")) {
+                    executeUpdate(
+                            connection,
+                            "ALTER TABLE %s ALTER COLUMN %s TYPE %s"
+                                    .formatted(
+                                            name,
+                                            SqlText.quoteIdentifier(
+                                                    columns.get(index).name()),
+                                            type));
+                }
+            }
+        }
+    }
+
+    private static String removeBounds(String columnDefinition) {
+        return columnDefinition.replaceFirst("( numeric| character varying)\\([\\d,-]+\\)$", "$1");
+    }
+
+    private List<String> fetchColumnDefinitions() throws SQLException {
+        return queryRows(
+                connection, """
+                SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+                WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped""", row -> SqlText.quoteIdentifier(row.getString(1)) + " " + row.getString(2), name);
     }
 
     /** A child's rows appear in the table without firing its triggers, and a snapshot would delete them. */

@@ -76,6 +76,9 @@ final class ClusterCopyTest extends SinkFixture {
                 .isInstanceOf(ConnectorPausedException.class);
         new SinkOwnership(CLUSTER.createPromotedContext(sink.withOption(CatalogConnector.INCARNATION_ID, "12345")), "")
                 .checkClaims(claims);
+        // The old primary's RESUME follows the owner's, but had not reached the target.
+        new SinkOwnership(CLUSTER.createPromotedContext(sink.withOption(CatalogConnector.RESUME_MILLIS, "2")), "")
+                .checkClaims(claims);
     }
 
     @Test
