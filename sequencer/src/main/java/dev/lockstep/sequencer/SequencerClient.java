@@ -73,6 +73,7 @@ public final class SequencerClient {
     private volatile long catchUpMillis;
     private boolean awaitsArchive;
     private volatile long seenMillis;
+    private volatile long importMillis = Long.MIN_VALUE;
     private volatile @Nullable Long wallOffsetMillis;
     private volatile ClusterHistory history = ClusterHistory.EMPTY;
 
@@ -142,14 +143,20 @@ public final class SequencerClient {
         return awaitsArchive;
     }
 
-    /** Returns for how long a standby's log has not grown, or 0 in a primary. Its primary may have issued timestamps since. Thread-safe. */
-    public long getImportStallMillis() {
-        return history.isStandby() ? environment.getClock().getMonotonicMillis() - seenMillis : 0;
+    /** Returns an upper bound on the time for which a standby's log has not grown, or 0 in a primary. Its primary may have issued timestamps since. Thread-safe. */
+    public long getImportAgeMillis() {
+        if (!history.isStandby()) {
+            return 0;
+        }
+        long millis = importMillis;
+        return millis == Long.MIN_VALUE
+                ? Long.MAX_VALUE
+                : environment.getClock().getMonotonicMillis() - millis;
     }
 
     /** Returns whether this is a standby that has lost its primary or its archive. */
     public boolean isImportStalled() {
-        return getImportStallMillis() >= IMPORT_STALL_MILLIS;
+        return history.isStandby() && environment.getClock().getMonotonicMillis() - seenMillis >= IMPORT_STALL_MILLIS;
     }
 
     /** Makes each {@link SequencerProtocol.LeaderProbe} describe a log node's directory. */
@@ -483,6 +490,9 @@ public final class SequencerClient {
                     applyLogEnd(response.logEnd());
                     sealedTimestamp = response.sealedTimestamp();
                     awaitsArchive = response.awaitsArchive();
+                    if (response.importAgeMillis() != null) {
+                        importMillis = Math.max(importMillis, sentMillis - response.importAgeMillis());
+                    }
                     if (response.wallMillis() != 0) {
                         wallOffsetMillis = response.wallMillis() - sentMillis;
                     }

@@ -401,7 +401,8 @@ public final class SequencerNode {
                         leader.describeLogEnd(known.version()),
                         requireNonNull(replica).getMedianWallMillis(),
                         state.getSealedTimestamp(),
-                        leader.getArchiveBarrier().isActive())));
+                        leader.getArchiveBarrier().isActive(),
+                        leader.getArchiveImport().findImportAgeMillis())));
         serveUnlessRestoring(
                 SequencerProtocol.GET_CATALOG,
                 (leader, request) ->

@@ -76,13 +76,20 @@ class StalledLogReadTest extends ArchiveFixture {
         assertThat(cluster.getSequencers().getFirst().getLatestTimestamp()).isEqualTo(timestamp);
     }
 
-    @Test
-    void countsTimeSinceLastImportAsStalenessOfStandbyWithLateClocks() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsTimeSinceLastImportAsStalenessOfStandbyWithLateClocks(boolean restartsGateway) {
         EngineCluster standby = startStalledStandby();
 
         standby.getCluster().getNodes().forEach(node -> node.jumpClock(Duration.ofMinutes(-5)));
         simulation.runFor(Duration.ofSeconds(10));
+        if (restartsGateway) {
+            standby.getCluster().getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
+            standby.getCluster().getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::start);
+            simulation.runFor(Duration.ofSeconds(4));
+        }
 
+        simulation.runUntilComplete(standby.pickGateway().acquireSnapshot(new ReadOptions(null, 60_000L, 0)), TIMEOUT);
         assertThatThrownBy(() -> simulation.runUntilComplete(
                         standby.pickGateway().acquireSnapshot(new ReadOptions(null, 5_000L, 0)), TIMEOUT))
                 .hasMessageContaining("above max_staleness_ms");

@@ -76,9 +76,7 @@ public final class SnapshotChooser {
             return Long.MAX_VALUE;
         }
         return Math.max(
-                Math.max(
-                        environment.getClock().getMonotonicMillis() - freshAsOfMillis,
-                        sequencer.getImportStallMillis()),
+                Math.max(environment.getClock().getMonotonicMillis() - freshAsOfMillis, sequencer.getImportAgeMillis()),
                 getWallMillis() - timeline.getPublishedTimestamp());
     }
 

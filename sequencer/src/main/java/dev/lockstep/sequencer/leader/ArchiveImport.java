@@ -7,32 +7,46 @@ import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.raft.RaftReplica;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.transport.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Commits a standby's imported timestamps during one term, and its promotion. */
 public final class ArchiveImport {
     private final Leadership leader;
+    private final Clock clock;
     private final RaftReplica replica;
     private final SequencerState state;
     private final RecordFollowers followers;
     private final long retentionMillis;
     private final Set<String> poolsAwaitingCheckpoint = new TreeSet<>();
+    private @Nullable Long importMillis;
 
     ArchiveImport(
             Leadership leader,
+            Clock clock,
             RaftReplica replica,
             SequencerState state,
             RecordFollowers followers,
             Duration retention) {
         this.leader = leader;
+        this.clock = clock;
         this.replica = replica;
         this.state = state;
         this.followers = followers;
         this.retentionMillis = retention.toMillis();
+    }
+
+    /** See {@link dev.lockstep.sequencer.protocol.SequencerProtocol.StrictResponse#importAgeMillis}. */
+    public @Nullable Long findImportAgeMillis() {
+        if (!state.getHistory().isStandby()) {
+            return 0L;
+        }
+        return importMillis == null ? null : clock.getMonotonicMillis() - importMillis;
     }
 
     /** Sets the checkpoint flag on the next imported step of {@code pool}. */
@@ -49,6 +63,7 @@ public final class ArchiveImport {
                 .map(logged -> new LogExcerpt.LoggedRecord(
                         logged.record().withCheckpoints(poolsAwaitingCheckpoint::remove), logged.uptimeMillis()))
                 .toList();
+        long startMillis = clock.getMonotonicMillis();
         return leader.commitCommand(new Command.ImportRecords(
                         request.previousTimestamp(),
                         records,
@@ -56,7 +71,8 @@ public final class ArchiveImport {
                         request.history(),
                         retentionMillis))
                 .thenApply(response -> {
-                    if (response.isApplied()) {
+                    if (response.isApplied() && !records.isEmpty()) {
+                        importMillis = startMillis;
                         records.forEach(logged -> followers.publishRecord(logged.record()));
                     }
                     return response.isApplied();

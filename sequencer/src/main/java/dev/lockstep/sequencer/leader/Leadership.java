@@ -78,7 +78,8 @@ public final class Leadership {
         this.issuer = new TimestampIssuer(messenger, configuration, replica, state, followers, pacer);
         this.archiveExport = new ArchiveExport(environment, state);
         this.archiveBarrier = new ArchiveBarrier(environment.getClock(), state, term);
-        this.archiveImport = new ArchiveImport(this, replica, state, followers, configuration.retention());
+        this.archiveImport =
+                new ArchiveImport(this, environment.getClock(), replica, state, followers, configuration.retention());
         this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);
         environment.getScheduler().execute(issuer::issueWhenDue);
     }

@@ -59,9 +59,15 @@ public final class SequencerProtocol {
      *
      * @param wallMillis the median of the sequencers' clocks, or 0 if the leader has not heard from a majority recently
      * @param sealedTimestamp the newest timestamp of the default pool that some gateway has been allowed to publish
+     * @param importAgeMillis the time since a standby's last import, or null if this leader has seen none; 0 in a primary
      */
     public record StrictResponse(
-            StrictTimestamp strict, LogEnd logEnd, long wallMillis, long sealedTimestamp, boolean awaitsArchive) {}
+            StrictTimestamp strict,
+            LogEnd logEnd,
+            long wallMillis,
+            long sealedTimestamp,
+            boolean awaitsArchive,
+            @Nullable Long importAgeMillis) {}
 
     /** Whether the answering member leads in {@code term}, and the current addresses of the group. */
     public record LeaderStatus(boolean isLeader, int term, List<Address> members) {}
