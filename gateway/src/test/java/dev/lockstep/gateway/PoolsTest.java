@@ -178,6 +178,21 @@ class PoolsTest {
         }
     }
 
+    @Test
+    void reportsAnErrorThatAViewHadBeforeItsMove() {
+        execute("CREATE MATERIALIZED VIEW %2$s_ratios AS SELECT id, 100 / balance AS ratio FROM %1$s");
+        execute("CREATE MATERIALIZED VIEW %2$s_valid AS SELECT count(*) FROM %2$s_ratios WHERE id <> 1");
+        long timestamp = client.execute("UPDATE %s SET balance = 0 WHERE id = 1".formatted(table))
+                .timestamp();
+        execute("UPDATE %1$s SET balance = 1 WHERE id = 1");
+        execute("ALTER MATERIALIZED VIEW %2$s_ratios SET (pool = 'risk')");
+        execute("ALTER MATERIALIZED VIEW %2$s_valid SET (pool = 'risk')");
+
+        assertThatThrownBy(() -> queryValue("SELECT ratio FROM %2$s_ratios WHERE id = 2 AS OF " + timestamp))
+                .hasMessageContaining("division by zero");
+        assertThat(queryValue("SELECT * FROM %2$s_valid AS OF " + timestamp)).isEqualTo(99L);
+    }
+
     /** The move takes one view out of a family, so the other gets new operators. */
     @Test
     void keepsCursorOfViewInErrorWhenAnotherViewLeavesItsPool() {

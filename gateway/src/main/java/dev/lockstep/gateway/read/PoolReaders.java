@@ -204,17 +204,25 @@ public final class PoolReaders {
         }
         Supplier<CompletableFuture<RowScan>> scan = Suppliers.memoize(() -> EventLoopCalls.callOnEventLoop(
                 environment,
-                () -> isComputed(snapshot, relationId).thenApply(isComputed -> {
+                () -> isComputed(snapshot, relationId).thenCompose(isComputed -> {
                     PoolReader reader = openReader(snapshot.catalog(), relationId);
-                    if (!isComputed) {
-                        throw LockstepException.format(
-                                ErrorCode.TIMESTAMP_COMPACTED,
-                                "pool=%s has not computed view \"%s\" at timestamp=%d",
-                                reader.pool(),
-                                snapshot.catalog().getRelation(relationId).name(),
-                                snapshot.timestamp());
+                    if (isComputed) {
+                        return completedFuture(createScan(reader, snapshot, request));
                     }
-                    return createScan(reader, snapshot, request);
+                    return new FormerErrors(this)
+                            .findError(snapshot, relationId)
+                            .thenApply(state -> {
+                                String name = snapshot.catalog()
+                                        .getRelation(relationId)
+                                        .name();
+                                state.ifPresent(former -> former.checkNoError(name));
+                                throw LockstepException.format(
+                                        ErrorCode.TIMESTAMP_COMPACTED,
+                                        "pool=%s has not computed view \"%s\" at timestamp=%d",
+                                        reader.pool(),
+                                        name,
+                                        snapshot.timestamp());
+                            });
                 })));
         return () -> scan.get().thenCompose(RowScan::fetchPages);
     }
@@ -225,7 +233,11 @@ public final class PoolReaders {
         return isComputed(snapshot, viewId).thenCompose(isComputed -> {
             if (!isComputed) {
                 return snapshot.isAsOf()
-                        ? isCatalogCommitted(catalog.getFirstVersion(viewId), snapshot.timestamp())
+                        ? new FormerErrors(this)
+                                .findError(snapshot, viewId)
+                                .thenCompose(error -> error.isPresent()
+                                        ? completedFuture(false)
+                                        : isCatalogCommitted(catalog.getFirstVersion(viewId), snapshot.timestamp()))
                         : completedFuture(true);
             }
             return snapshot.isAsOf() && FreedViews.isDroppedOrRebuilt(catalog, viewId)
@@ -235,7 +247,11 @@ public final class PoolReaders {
     }
 
     public CompletableFuture<Boolean> isViewInError(Snapshot snapshot, int viewId) {
-        return openReader(snapshot.catalog(), viewId).getFreedViews().isViewInError(snapshot, viewId);
+        return new FormerErrors(this)
+                .findError(snapshot, viewId)
+                .thenCompose(error -> error.isPresent()
+                        ? completedFuture(true)
+                        : openReader(snapshot.catalog(), viewId).getFreedViews().isViewInError(snapshot, viewId));
     }
 
     /** See {@link dev.lockstep.query.Backend#isCatalogCommitted}. */
