@@ -7,6 +7,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,20 @@ public record ReadOptions(
                         0,
                         cursor,
                         pools);
+    }
+
+    /** Returns the options of a read at {@code timestamp}, which must be in the history of their min_timestamp. */
+    ReadOptions withAsOf(long timestamp) {
+        return new ReadOptions(timestamp, null, minTimestamp, requestedMinTimestamp, minCursor, Set.of());
+    }
+
+    /** Returns the timestamp of the request's min_timestamp, or 0. */
+    long getRequestedTimestamp() {
+        return minCursor == null ? requestedMinTimestamp : minCursor.timestamp();
+    }
+
+    boolean hasMinTimestampOf(ReadOptions other) {
+        return requestedMinTimestamp == other.requestedMinTimestamp && Objects.equals(minCursor, other.minCursor);
     }
 
     ReadOptions withMinTimestamp(long timestamp) {

@@ -319,7 +319,7 @@ final class SessionBinder {
 
     /** Returns a catalog that is as fresh as a read with {@code options} must be. With a freshness bound, that needs no sequencer. */
     Catalog fetchCatalog(ReadOptions options, long seenTimestamp) {
-        if (options.maxStalenessMillis() == null) {
+        if (options.maxStalenessMillis() == null && options.getRequestedTimestamp() == 0) {
             return waiter.await(backend.fetchCatalog(seenTimestamp));
         }
         waiter.await(backend.acquireSnapshot(options));

@@ -205,10 +205,13 @@ public final class SessionSettings {
 
     /** Returns the timestamp of min_timestamp, or 0. */
     long getMinTimestamp() {
+        return getStrictReadOptions().minTimestamp();
+    }
+
+    /** Returns the options of a read that obeys min_timestamp, but not max_staleness. */
+    ReadOptions getStrictReadOptions() {
         String text = getValue(MIN_TIMESTAMP);
-        return text.equalsIgnoreCase(OFF)
-                ? 0
-                : ReadOptions.STRICT.withRequestedMinTimestamp(text).minTimestamp();
+        return text.equalsIgnoreCase(OFF) ? ReadOptions.STRICT : ReadOptions.STRICT.withRequestedMinTimestamp(text);
     }
 
     /** Returns the options of a read on a connection that has seen {@code seenTimestamp}. */

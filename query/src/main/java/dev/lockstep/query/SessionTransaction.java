@@ -53,6 +53,10 @@ final class SessionTransaction implements WriteContext {
     private @Nullable Snapshot snapshot;
     private @Nullable Runnable holdRelease;
     private boolean isSnapshotStrict;
+
+    /** The last options against whose min_timestamp the snapshot was checked. */
+    private ReadOptions checkedOptions = ReadOptions.STRICT;
+
     private @Nullable Long nowTimestamp;
     private boolean hasWriteCatalog;
     private final Savepoints savepoints;
@@ -233,7 +237,7 @@ final class SessionTransaction implements WriteContext {
         List.copyOf(writes.getWrittenTableIds()).forEach(id -> writes.redefineTable(catalog.getTable(id)));
     }
 
-    /** Returns the snapshot that all reads of the transaction share; the first call's options choose it. */
+    /** Returns the snapshot that all reads of the transaction share; the first call's options choose it, and each call's must allow it. */
     Snapshot acquireSnapshot(ReadOptions options) {
         if (snapshot == null) {
             Snapshot acquired = waiter.await(backend.acquireSnapshot(options.withMinTimestamp(writeSnapshotTimestamp)));
@@ -243,6 +247,7 @@ final class SessionTransaction implements WriteContext {
                 holdRelease = reservation::close;
             }
             snapshot = acquired;
+            checkedOptions = options;
             isSnapshotStrict = options.asOfTimestamp() == null && options.maxStalenessMillis() == null;
         }
         Long asOfTimestamp = options.asOfTimestamp();
@@ -253,15 +258,27 @@ final class SessionTransaction implements WriteContext {
                     asOfTimestamp,
                     snapshot.timestamp());
         }
+        if (!options.hasMinTimestampOf(checkedOptions)) {
+            checkMinTimestamp(snapshot, options);
+            checkedOptions = options;
+        }
         return snapshot;
+    }
+
+    /** Throws unless {@code chosen} is in the history of the min_timestamp of {@code options} and, without AS OF, not below it. */
+    private void checkMinTimestamp(Snapshot chosen, ReadOptions options) {
+        waiter.await(backend.acquireSnapshot(options.withAsOf(chosen.timestamp())));
+        if (!chosen.isAsOf() && chosen.timestamp() < options.getRequestedTimestamp()) {
+            throw WriteFailure.forConflict("the transaction already reads timestamp=%d, which is below min_timestamp=%d"
+                            .formatted(chosen.timestamp(), options.getRequestedTimestamp()))
+                    .toException();
+        }
     }
 
     /** Like {@link #acquireSnapshot(ReadOptions)}, with the AS OF of {@code query} if it has one. */
     Snapshot acquireSnapshot(Statement.Select query, ReadOptions options) {
         return acquireSnapshot(
-                query.asOfTimestamp() == null
-                        ? addPools(options, query)
-                        : new ReadOptions(query.asOfTimestamp(), null, 0));
+                query.asOfTimestamp() == null ? addPools(options, query) : options.withAsOf(query.asOfTimestamp()));
     }
 
     /** Returns {@code options} with the pools of the views that {@code query} reads. */

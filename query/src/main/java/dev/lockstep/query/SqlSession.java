@@ -502,7 +502,7 @@ public final class SqlSession {
                     statement instanceof Statement.InsertSelect || statement instanceof Statement.CreateTableAs;
             statement = snapshotBinder.rebindQuery(
                     statement,
-                    storesResult ? ReadOptions.STRICT : settings.getReadOptions(seenTimestamp),
+                    storesResult ? settings.getStrictReadOptions() : settings.getReadOptions(seenTimestamp),
                     current.findSnapshot() == null);
             Snapshot snapshot = current.findSnapshot();
             if (snapshot != null && snapshot.hasRestoredRelations()) {
@@ -630,7 +630,8 @@ public final class SqlSession {
     private RowCursor openWriteSource(Select query) {
         LogicalPlan plan = LogicalPlans.transform(
                 query.plan(), node -> LogicalPlans.mapExpressions(node, TransactionTime::bindNow));
-        RowCursor rows = runSelect(query.withPlan(plan), ReadOptions.STRICT).cursor();
+        RowCursor rows =
+                runSelect(query.withPlan(plan), settings.getStrictReadOptions()).cursor();
         openTransaction().addCopySource(query);
         return rows;
     }
