@@ -3,11 +3,14 @@ package dev.lockstep.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.runtime.ChunkBuffer;
 import dev.lockstep.dataflow.runtime.ErrorCounts;
 import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -19,8 +22,11 @@ import dev.lockstep.state.memory.MemoryBudget;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapLedgerTest {
     @Test
@@ -53,6 +59,42 @@ class HeapLedgerTest {
             ledger.openCharge(() -> {}).addBytes(4 << 20);
 
             assertThat(messages).singleElement().asString().contains("all views together " + (12 << 20));
+        }
+    }
+
+    /** Each of the operators buffers a chunk of 1.6 MB, which is freed only at the end of the step. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void allocatesNoBufferForAnOperatorThatItFails(boolean isAccumulator, @TempDir Path directory) {
+        long limitBytes = 8 << 20;
+        Batch chunk = new Batch(200);
+        LongStream.range(0, 1000)
+                .forEach(word ->
+                        chunk.appendRow(LongStream.range(word, word + 200).toArray(), 1));
+        try (MemoryBudget budget = MemoryBudget.create(256 << 20, limitBytes, Long.MAX_VALUE, directory);
+                StateStore store = new StateStore(budget)) {
+            OperatorContext context = createContext(store);
+            Scratch scratch = context.getShard().scratch();
+            scratch.getHeap()
+                    .attachShard(
+                            store.getAllocator(),
+                            context.getShard().timer()::getRunningOperator,
+                            (operator, _) -> operator.fail(FailureCause.UNRECORDED));
+
+            for (int index = 0; index < 50; index++) {
+                new StreamOperator(context) {
+                    @Override
+                    protected void accept(int inputIndex, Batch rows) {
+                        if (isAccumulator) {
+                            new RowAccumulator(rows.getColumnCount(), 0, pool, scratch).addRows(rows);
+                        } else {
+                            new ChunkBuffer(rows.getColumnCount(), scratch).appendRows(rows, 0, rows.getRowCount());
+                        }
+                    }
+                }.push(0, chunk);
+            }
+
+            assertThat(scratch.getHeap().getSizeBytes()).isBetween(limitBytes / 2, 2 * limitBytes);
         }
     }
 

@@ -31,12 +31,15 @@ public final class ChunkBuffer {
                 : (chunks.size() - 1) * Scratch.CHUNK_ROWS + chunks.getLast().getRowCount();
     }
 
-    /** Appends the rows from {@code from} up to {@code to}. */
+    /** Appends the rows from {@code from} up to {@code to}, or drops them once the operator has failed. */
     public void appendRows(Batch rows, int from, int to) {
         for (int start = from; start < to; ) {
             int openRowCount = getRowCount() % Scratch.CHUNK_ROWS;
             int count = Math.min(to - start, Scratch.CHUNK_ROWS - openRowCount);
-            Batches.appendRange(rows, start, count, reserveRows(openRowCount, count));
+            if (!tryReserveRows(openRowCount, count)) {
+                return;
+            }
+            Batches.appendRange(rows, start, count, chunks.getLast());
 
             start += count;
         }
@@ -57,22 +60,27 @@ public final class ChunkBuffer {
         charge.releaseAll();
     }
 
-    /** Returns the last chunk, with capacity for {@code count} more rows. The first one grows on demand, to stay compact. */
-    private Batch reserveRows(int openRowCount, int count) {
-        if (openRowCount == 0) {
-            chunks.add(takeChunk(chunks.isEmpty() ? count : Scratch.CHUNK_ROWS));
-        } else if (chunks.getLast().getWeights().length < openRowCount + count) {
+    /** Gives the last chunk capacity for {@code count} more rows. The first one grows on demand, to stay compact. */
+    private boolean tryReserveRows(int openRowCount, int count) {
+        if (openRowCount > 0 && chunks.getLast().getWeights().length >= openRowCount + count) {
+            return true;
+        }
+        int rowCount = openRowCount == 0 && !chunks.isEmpty() ? Scratch.CHUNK_ROWS : openRowCount + count;
+        int capacity = IntMath.ceilingPowerOfTwo(Math.max(MIN_CAPACITY, rowCount));
+        if (!charge.tryAddBytes((width + 1L) * capacity * Long.BYTES)) {
+            return false;
+        }
+        Batch chunk = takeChunk(capacity);
+        if (openRowCount > 0) {
             Batch full = chunks.removeLast();
-            chunks.add(takeChunk(openRowCount + count));
-            chunks.getLast().appendAll(full);
+            chunk.appendAll(full);
             releaseChunk(full);
         }
-        return chunks.getLast();
+        chunks.add(chunk);
+        return true;
     }
 
-    private Batch takeChunk(int rowCount) {
-        int capacity = IntMath.ceilingPowerOfTwo(Math.max(MIN_CAPACITY, rowCount));
-        charge.addBytes((width + 1L) * capacity * Long.BYTES);
+    private Batch takeChunk(int capacity) {
         long[][] columns = new long[width][];
         for (int column = 0; column < width; column++) {
             columns[column] = arrays.takeArray(capacity);

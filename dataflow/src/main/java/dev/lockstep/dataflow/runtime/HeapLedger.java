@@ -79,6 +79,15 @@ public final class HeapLedger {
             return isAllowed;
         }
 
+        /** Like {@link #addBytes}, but stops the owner instead if it runs and has failed. Many operators that each allocated once more could exhaust the heap. */
+        public void addBytesOrStop(long addedBytes) {
+            checkGrowth(this, addedBytes);
+            if (owner != null && owner.hasFailed() && owner.equals(runningOperator.get())) {
+                throw new OperatorStoppedException();
+            }
+            recordChange(this, addedBytes);
+        }
+
         /** Like {@link #tryAddBytes}, for rows that are encoded to be sent. */
         public boolean tryAddEncodedBytes(long encodedBytes) {
             return tryAddBytes(encodedBytes * getCopyCount());

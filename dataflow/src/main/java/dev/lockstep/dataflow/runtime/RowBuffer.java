@@ -70,7 +70,8 @@ final class RowBuffer {
     }
 
     private void grow(int newCapacity) {
-        charge.addBytes((long) (newCapacity - capacity) * (columns.length * Long.BYTES + RepeatedKeys.BYTES_PER_ROW));
+        charge.addBytesOrStop(
+                (long) (newCapacity - capacity) * (columns.length * Long.BYTES + RepeatedKeys.BYTES_PER_ROW));
         for (int column = 0; column < columns.length; column++) {
             long[] words = scratch.getWordArrays().takeArray(newCapacity);
             System.arraycopy(columns[column], 0, words, 0, rowCount);
