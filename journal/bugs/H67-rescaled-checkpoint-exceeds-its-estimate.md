@@ -7,7 +7,11 @@ completed in over a minute, and 52 of 80 writes were refused.
 
 **Cause.** `LogSpaceCheck` takes the new checkpoint to be as large as the old one's live bytes. Each shard stores a repeated long value once, so such values take more space as shards are added.
 
-**Not fixed,** and not attempted. The check before the switch could use a size that the pending layout reports.
-Multiplying the estimate by the growth in shards was rejected without a trial: it would also defer rescalings that fit, such as those of state without repeated values.
+**Fix.** Each replica reports a bound on its long values: for each table, the smaller of the bytes in its cells and the shard's distinct values. The check before the switch adds the pending layout's
+excess over the serving one. If that does not fit, the attempt ends, and the next one waits for that much space, or for 10 minutes. Multiplying the estimate by the growth in shards was rejected: it would
+also defer rescalings of state without repeated values.
 
-**Test.** `FullLogDisksTest.checkpointsAfterARescalingThatCopiesRepeatedTextsToMoreShards` is expected to fail.
+**Cost.** The excess is an estimate. With several tables that repeat values, a rescaling can wait for more space than it needs.
+
+**Test.** `FullLogDisksTest.checkpointsAfterARescalingThatCopiesRepeatedTextsToMoreShards`. As an expected failure it required the switch with space for only the old checkpoint's size, which cannot hold the new one.
+It now requires that the rescaling waits while checkpoints continue, and that a checkpoint follows the switch once the reported space is added.

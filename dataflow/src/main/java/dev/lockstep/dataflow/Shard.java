@@ -442,6 +442,11 @@ public final class Shard implements AutoCloseable {
         return store.getPinnedTimestamp();
     }
 
+    /** See {@link StateStore#getSharedValueBytes}. */
+    public long getSharedValueBytes() {
+        return store.getSharedValueBytes();
+    }
+
     /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */
     public void enableProfiling() {
         timer.setClock(System::nanoTime);

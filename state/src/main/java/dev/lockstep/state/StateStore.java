@@ -82,6 +82,7 @@ public final class StateStore implements AutoCloseable {
     private long runTimestamp = ChunkLog.NO_LEASE;
 
     private @Nullable Pin capturePin;
+    private long sharedValueBytes;
 
     /** Keeps a timestamp readable until it is closed. */
     public final class Pin implements AutoCloseable {
@@ -184,6 +185,11 @@ public final class StateStore implements AutoCloseable {
         return horizon;
     }
 
+    /** Returns a recent upper bound on the {@link SharedValues} of a full checkpoint, which has each once for each table. */
+    public long getSharedValueBytes() {
+        return sharedValueBytes;
+    }
+
     /** Returns the oldest pinned timestamp, or {@link Long#MAX_VALUE}. */
     public long getPinnedTimestamp() {
         long oldestTimestamp = Long.MAX_VALUE;
@@ -219,6 +225,10 @@ public final class StateStore implements AutoCloseable {
         horizon = Math.max(horizon, Math.min(newHorizon, getPinnedTimestamp()));
         if (timestamp / RECLAIM_INTERVAL_MILLIS != newTimestamp / RECLAIM_INTERVAL_MILLIS) {
             reclaimRemovedRows();
+            sharedValueBytes = tables.values().stream()
+                    .mapToLong(table -> Math.min(
+                            table.getTracker().getSharedValueBytes(), getPool().getSizeBytes()))
+                    .sum();
         }
         long elapsedMillis = newTimestamp - timestamp;
         timestamp = newTimestamp;

@@ -109,6 +109,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private long completedTimestamp;
 
     private long flaggedTimestamp;
+    private long sharedValueBytes;
     private long pinnedTimestamp = Long.MAX_VALUE;
     private boolean hasOtherSemantics = true;
     private boolean isYielding;
@@ -261,6 +262,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 votes,
                 heap.getLimitBytes(),
                 pinnedTimestamp,
+                sharedValueBytes,
                 groupIndex);
     }
 
@@ -493,6 +495,8 @@ final class Replica implements ReplicaSupervisor.Listener {
                 .orElseThrow();
         pinnedTimestamp =
                 steps.stream().mapToLong(FinishedStep::pinnedTimestamp).max().orElseThrow();
+        sharedValueBytes =
+                steps.stream().mapToLong(FinishedStep::sharedValueBytes).sum();
         PoolStep poolStep = record.findStep(topology.pool());
         if (poolStep == null) {
             startNextStep();

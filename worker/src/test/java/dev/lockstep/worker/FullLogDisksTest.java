@@ -409,7 +409,6 @@ class FullLogDisksTest {
     }
 
     @Test
-    @KnownBug(id = "H67", failure = "the checkpoint after a rescaling with repeated texts")
     void checkpointsAfterARescalingThatCopiesRepeatedTextsToMoreShards() {
         try (TestCluster cluster = new TestCluster(1, 2)) {
             checkpointDocuments(cluster);
@@ -424,7 +423,15 @@ class FullLogDisksTest {
             long missingBytes = cluster.getStatus().rescalingMissingLogBytes();
             assertThat(missingBytes).isPositive();
 
-            limitFreeBytes(cluster, FREE_BYTES + missingBytes + (2 << 20));
+            long freeBytes = FREE_BYTES + missingBytes + (2 << 20);
+            limitFreeBytes(cluster, freeBytes);
+            cluster.runForSeconds(STALL_SECONDS);
+            assertCheckpointCompletes(cluster);
+            assertThat(cluster.getStatus().groupCount()).isEqualTo(1);
+            long addedBytes = cluster.getStatus().rescalingMissingLogBytes();
+            assertThat(addedBytes).isBetween(1L, 2L * ROW_COUNT * BODY_BYTES);
+
+            limitFreeBytes(cluster, freeBytes + addedBytes + (2 << 20));
             cluster.waitUntil(status -> status.groupCount() == 2);
             long switchTimestamp = cluster.getClient().getPublishedTimestamp();
             cluster.runForSeconds(60);

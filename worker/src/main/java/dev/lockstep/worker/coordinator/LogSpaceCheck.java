@@ -38,11 +38,11 @@ final class LogSpaceCheck {
     }
 
     /**
-     * Returns whether the state in {@code checkpoint} can be written again. Its manifests are read only if the nodes could not double
+     * Returns whether the state in {@code checkpoint} can be written again, with {@code addedBytes} more. Its manifests are read only if the nodes could not double
      * their stored bytes, and the result is false until they have been.
      */
-    boolean canRewriteCheckpoint(Checkpoint checkpoint) {
-        if (computeMissingBytes(Long.MAX_VALUE) == 0) {
+    boolean canRewriteCheckpoint(Checkpoint checkpoint, long addedBytes) {
+        if (computeMissingBytes(Long.MAX_VALUE, addedBytes) == 0) {
             return true;
         }
         if (!checkpoint.equals(measuredCheckpoint)
@@ -50,7 +50,7 @@ final class LogSpaceCheck {
             measureCheckpoint(checkpoint);
             return false;
         }
-        return getMissingBytes() == 0;
+        return getMissingBytes(addedBytes) == 0;
     }
 
     boolean isMeasuring() {
@@ -58,8 +58,8 @@ final class LogSpaceCheck {
     }
 
     /** Returns the space that a log node lacks for a rewrite of the last measured checkpoint. */
-    long getMissingBytes() {
-        return computeMissingBytes(measuredBytes);
+    long getMissingBytes(long addedBytes) {
+        return computeMissingBytes(measuredBytes, addedBytes);
     }
 
     /** Returns how many more bytes the log can store with all their copies, if every node is like the median one. */
@@ -80,16 +80,17 @@ final class LogSpaceCheck {
     }
 
     /** Returns the median over the nodes, because a write quorum tolerates a minority of full disks. */
-    private long computeMissingBytes(long checkpointBytes) {
+    private long computeMissingBytes(long checkpointBytes, long addedBytes) {
         LogView view = log.getPlacement().getView();
         List<DiskUsage> disks = listDisks();
         if (disks.isEmpty()) {
             return 0;
         }
-        long shareBytes = (long) (checkpointBytes * Math.min(1.0, (double) view.copyCount() / disks.size()));
+        double share = Math.min(1.0, (double) view.copyCount() / disks.size());
+        long shareBytes = (long) (checkpointBytes * share);
+        long extraBytes = (long) (addedBytes * share) + LogClient.BULK_RESERVED_BYTES;
         long[] missingBytes = disks.stream()
-                .mapToLong(
-                        disk -> Math.min(shareBytes, disk.storedBytes) + LogClient.BULK_RESERVED_BYTES - disk.freeBytes)
+                .mapToLong(disk -> Math.min(shareBytes, disk.storedBytes) + extraBytes - disk.freeBytes)
                 .sorted()
                 .toArray();
         return Math.max(0, missingBytes[missingBytes.length / 2]);

@@ -30,6 +30,11 @@ final class Rescaler {
     private static final long RETIRING_MILLIS = 5_000;
     /** A timestamp is held for no longer than this. */
     private static final long MAX_HOLD_WAIT_MILLIS = 600_000;
+    /** After this time another attempt measures the growth again, since rows may have been deleted. */
+    private static final long GROWTH_VALIDITY_MILLIS = 600_000;
+
+    /** By how much the checkpoint of {@code groupCount} groups is larger than the serving layout's, because each shard stores a repeated long value again. */
+    private record CheckpointGrowth(int groupCount, long sizeBytes, long expiryMillis) {}
 
     private final Clock clock;
     private final WorkerHealth health;
@@ -49,6 +54,7 @@ final class Rescaler {
     private boolean hasLackedSuccessor;
 
     private long missingLogBytes;
+    private CheckpointGrowth growth = new CheckpointGrowth(0, 0, 0);
 
     Rescaler(
             Clock clock,
@@ -84,6 +90,10 @@ final class Rescaler {
         if (!remaining.equals(pending) || !canTakeOver(topology, pending)) {
             return topology.withLayouts(serving, remaining, null);
         }
+        growth = new CheckpointGrowth(
+                pending.getGroupCount(),
+                Math.max(0, sumSharedValueBytes(pending) - sumSharedValueBytes(serving)),
+                clock.getMonotonicMillis() + GROWTH_VALIDITY_MILLIS);
         if (!checkLogSpace(topology.checkpoint(), serving, pending.getGroupCount())) {
             return logSpace.isMeasuring() ? topology : abandonAttempt(topology, serving, pending);
         }
@@ -160,10 +170,13 @@ final class Rescaler {
      * a full checkpoint is exempt: after a merge, a return to the group count of {@code checkpoint} lets increments continue.
      */
     private boolean checkLogSpace(Checkpoint checkpoint, Layout serving, int groupCount) {
-        boolean hasSpace =
-                checkpoint.manifests().size() != serving.getGroupCount() || logSpace.canRewriteCheckpoint(checkpoint);
+        long addedBytes = growth.groupCount == groupCount && clock.getMonotonicMillis() < growth.expiryMillis
+                ? growth.sizeBytes
+                : 0;
+        boolean hasSpace = checkpoint.manifests().size() != serving.getGroupCount()
+                || logSpace.canRewriteCheckpoint(checkpoint, addedBytes);
         boolean wasReported = missingLogBytes > 0;
-        missingLogBytes = hasSpace ? 0 : logSpace.getMissingBytes();
+        missingLogBytes = hasSpace ? 0 : logSpace.getMissingBytes(addedBytes);
         if (missingLogBytes > 0 && !wasReported) {
             LOGGER.warn(
                     "The change to groupCount={} waits: a full checkpoint needs missingBytes={} more on each log node",
@@ -171,6 +184,16 @@ final class Rescaler {
                     missingLogBytes);
         }
         return hasSpace;
+    }
+
+    private long sumSharedValueBytes(Layout layout) {
+        return layout.groups().stream()
+                .mapToLong(group -> group.stream()
+                        .map(worker -> health.findReplica(layout, worker))
+                        .mapToLong(replica -> replica == null ? 0 : replica.sharedValueBytes())
+                        .max()
+                        .orElse(0))
+                .sum();
     }
 
     /** Returns the additional free space on each log node for which a due rescaling waits, or 0. */

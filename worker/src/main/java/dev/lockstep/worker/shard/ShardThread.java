@@ -87,6 +87,7 @@ public final class ShardThread {
             long loggedFailureId,
             VoteChecksum votes,
             long pinnedTimestamp,
+            long sharedValueBytes,
             ControlRecord proposal) {}
 
     public ShardThread(
@@ -274,6 +275,7 @@ public final class ShardThread {
                 control.getLoggedFailureId(),
                 control.getVoteChecksum(),
                 getShard().getPinnedTimestamp(),
+                getShard().getSharedValueBytes(),
                 control.proposeControl());
     }
 

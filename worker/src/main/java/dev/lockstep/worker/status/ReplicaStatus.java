@@ -20,6 +20,7 @@ import java.util.Map;
  * @param checksums by timestamp: at the last checkpoint, and in a pending layout also at the seal
  * @param heapLimitBytes its {@code max_operator_heap}
  * @param pinnedTimestamp the oldest timestamp that leases keep readable on all its shards, or {@link Long#MAX_VALUE}
+ * @param sharedValueBytes an upper bound on the long values in a full checkpoint of its shards
  */
 public record ReplicaStatus(
         long generation,
@@ -39,6 +40,7 @@ public record ReplicaStatus(
         VoteChecksum votes,
         long heapLimitBytes,
         long pinnedTimestamp,
+        long sharedValueBytes,
         int groupIndex) {
 
     public OutputChecksum getChecksum(long timestamp) {

@@ -102,6 +102,7 @@ class CheckpointSchedulerTest {
                 VoteChecksum.NONE,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
+                0,
                 0);
         return new Heartbeats.Entry(
                 new WorkerStatus(
