@@ -8,4 +8,4 @@
 
 **Fix.** No structure has a heap entry for a chunk. The sets are paged bitmaps, the queue of replacements and the addresses are in native memory, which is counted and spills, and a version refers to the run of its predecessor by a number. Ranges were rejected, because a delete of every second chunk has as many ranges as chunks. An index lookup also stops collecting changed chunks at its limit.
 
-**Tests.** `ChunkLogTest.replacesManySmallChunksWithoutHeapForEach`.
+**Tests.** `ChunkLogTest.replacesManySmallChunksWithoutHeapForEach`, `ReleasedExhaustionIT`.

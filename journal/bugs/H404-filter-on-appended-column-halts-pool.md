@@ -6,4 +6,4 @@
 
 **Fix.** A key in a column that the delta lacks matches no row. History pages use the same splitter.
 
-**Test.** `DeltaSplitterTest.selectsNoRowByAColumnThatTheDeltaLacks`.
+**Test.** `DeltaSplitterTest.selectsNoRowByAColumnThatTheDeltaLacks`. There is no stored fixture, because the selection exists only in a running gateway.

@@ -8,4 +8,4 @@
 
 **A wrong guess.** As-of joins seemed to keep 2.4 MB each too. With 20 views, every shape of view showed that figure: it was the shard's array pool, which is bounded by 32 MB. After that pool has filled, none of seven shapes keeps a chunk.
 
-**Test.** `WideViewHeapTest`.
+**Tests.** `WideViewHeapTest`, `ReleasedExhaustionIT`.
