@@ -11,6 +11,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.query.SqlSession;
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -167,6 +168,18 @@ class ConcurrentSchemaChangeTest {
 
     @Test
     void refusesNoReplayOfAProducerThatHasOutlivedADefault() {
+        assertThat(replayInsertsOfAnEarlierDefault()).isIn("ok", "outcome_unknown");
+    }
+
+    @Test
+    @KnownBug(id = "R887", failure = "(?s)the outcome of the replay.*outcome_unknown")
+    void acknowledgesAReplayThatGivesAChangedColumnInSomeInserts() {
+        assertThat(replayInsertsOfAnEarlierDefault())
+                .as("the outcome of the replay")
+                .isEqualTo("ok");
+    }
+
+    private String replayInsertsOfAnEarlierDefault() {
         TableDefinition old = client.getTable(name);
         execute("ALTER TABLE @ ALTER fee SET DEFAULT 2");
         try (Producer producer = client.createProducer(name)) {
@@ -179,9 +192,8 @@ class ConcurrentSchemaChangeTest {
                     .join();
         }
 
-        assertThat(getOutcome(replayInsert(
-                        insert -> insert.insert(client.getTable(name)).set("fee", 5))))
-                .isEqualTo("outcome_unknown");
+        return getOutcome(
+                replayInsert(insert -> insert.insert(client.getTable(name)).set("fee", 5)));
     }
 
     @Test
