@@ -1,6 +1,6 @@
 # R196: A standby does not serve a pool that the primary has added
 
-**Found by** a model-run review of standbys. **Not fixed.**
+**Found** before release 0.2.0, which lists it as a known issue. **Not fixed.**
 
 **How it shows.** The primary adds a pool and creates a view in it. The standby's workers of that pool start later, and the view has no contents there until a promotion.
 

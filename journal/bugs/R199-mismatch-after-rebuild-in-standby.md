@@ -1,6 +1,6 @@
 # R199: A view that is rebuilt only in a standby may count as a mismatch
 
-**Found by** a model-run review of standbys. **Not reproduced.**
+**Found** before release 0.2.0, which lists it as a known issue. **Not reproduced.**
 
 A failed view loses its running checksum, so a later rebuild in one cluster alone would give the two clusters different sums. Three simulated forms had a view fail only in the standby:
 

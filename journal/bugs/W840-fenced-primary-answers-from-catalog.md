@@ -11,6 +11,6 @@ archiver, which reports the newest one after which it has reached the archive's 
 
 Waiting for the next timestamp, as a read of rows does, was rejected: none is issued while DDL pauses the input or the workers' backlog is full, and a `DROP` must work then.
 
-**Cost:** in that mode, 100 to 200 ms for each login, prepared statement and read of the catalog, and a few times that for DDL. An idle archiver reads two more objects in each step.
+**Cost:** in that mode, 100 to 200 ms for each login, prepared statement and read of the catalog, and a few times that for DDL. On a busy machine, an unprepared query with a parameter took 332 ms against 214 without one, DDL 332 ms, and listing the snapshots 698 ms. An idle archiver reads two more objects in each step.
 
 **Tests.** `StalledLogReadTest.refusesCatalogOfFencedSynchronousPrimary` and `readsCatalogOfSynchronousPrimaryWhileInputIsPaused`.
