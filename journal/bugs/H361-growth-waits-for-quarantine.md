@@ -1,6 +1,6 @@
 # H361: a growth waited 10 minutes for a worker that had recovered
 
-**Found by** an independent model-run test of the workers.
+**Found** once before release 0.2.0, when a worker was killed during a growth. The simulation then reproduced it with a slow worker.
 
 **Cause.** A quarantine ends early only if its worker is seen to be caught up. A straggler that has been replaced has no replica, so it never is.
 

@@ -1,6 +1,6 @@
 # R216: a pool's long step outlasted the timestamp of a strict read
 
-**Found by** an independent model-run test of pools, from the code. The simulation then showed it with one step of 80 s.
+**Found by** reading the code before release 0.2.0. The simulation then showed it with one step of 80 s.
 
 **Cause.** A strict read waits for a timestamp that its pools have computed. The default pool had computed that one at once, and dropped it from its undo logs after 65 s.
 

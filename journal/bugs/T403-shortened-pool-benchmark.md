@@ -6,3 +6,4 @@ a run at scale 1 had suspended a view of the default pool.
 **Change.** The script has its first durations again. It passes at scale 0.01 with 50 subscribers on a busy machine.
 
 **Still open.** It has not been run at scale 1, which needs an idle 32-core machine with over 80 GB of free disk. So the cause of that suspension is [still unknown](../pools.md#remaining).
+It has no expected-to-fail test, because no failure is known that one could assert.
