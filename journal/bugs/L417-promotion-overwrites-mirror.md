@@ -8,6 +8,6 @@
 
 **Fix.** `HistoryVerifier.checkForeignSlot` reads that slot without moving it. A confirmed LSN at or after the last applied commit proves the history, and a lower one is verified by peeking at the repeated transactions. Without the slot, the source saves a gap.
 
-**Cost.** If the original's slot was dropped or replaced, `RESUME` must be followed by `RESNAPSHOT`. Comparing timelines was rejected, since a restored copy of the files keeps its timeline.
+**Cost.** If the original's slot was dropped, `RESUME` must be followed by `RESNAPSHOT`. Comparing timelines was rejected, since a restored copy of the files keeps its timeline.
 
 **Test.** `IncarnationSlotTest.keepsRowsThatTheUpstreamHasLostAfterAPromotion`.

@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -66,6 +68,9 @@ final class DebeziumHistory {
 
     /** The number of records before topic a has got {@link #ADDED_PARTITION}. */
     int addedPartitionIndex = Integer.MAX_VALUE;
+
+    /** The number of records before the repeated batch that follows the addition. */
+    int repetitionIndex = Integer.MAX_VALUE;
 
     private final Random random;
     private final Variant variant;
@@ -165,7 +170,8 @@ final class DebeziumHistory {
         int firstIndex = records.size();
         consistentContents.add(listExpectedRows());
         for (int index = 0; index < count; index++) {
-            if (variant == Variant.ADDED_PARTITION && index == 1) {
+            if (variant == Variant.ADDED_PARTITION && index == count - 1) {
+                addRows(upstreamRows, commitLsn, lsn, true);
                 addedPartitionIndex = Math.min(addedPartitionIndex, records.size());
             }
             Map<String, Integer> chunk = new TreeMap<>(upstreamRows);
@@ -178,15 +184,21 @@ final class DebeziumHistory {
             }
             // A snapshot's rows can bring the unknown amounts before or after the following transactions.
             consistentContents.addAll(List.of(listExpectedRows(), listUpstreamRows()));
-            if (random.nextBoolean()) {
+            // Rows after the last transaction would repair what these variants can damage.
+            boolean isRepairOmitted = index == count - 1 && (variant == Variant.UNCHANGED_VALUES || variant == Variant.ADDED_PARTITION);
+            if (!isRepairOmitted && random.nextBoolean()) {
                 addRows(upstreamRows, commitLsn, lsn, true);
             }
+        }
+        if (variant == Variant.ADDED_PARTITION) {
+            repetitionIndex = Math.min(repetitionIndex, records.size());
         }
         // The producer repeats one partition's batch, whose acknowledgment was lost.
         TopicPartition partition = new TopicPartition("p.s.a", random.nextInt(PARTITION_COUNT));
         records.addAll(records.stream()
                 .skip(firstIndex)
-                .filter(record -> record.partition.equals(partition))
+                .filter(record -> record.partition.equals(partition)
+                        || (variant == Variant.ADDED_PARTITION && record.partition.topic().equals(partition.topic())))
                 .toList());
     }
 
@@ -226,8 +238,12 @@ final class DebeziumHistory {
         addRecord(TRANSACTION_PARTITION, null, "{'status':'BEGIN'}");
         Map<String, Integer> countsByTable = new HashMap<>();
         for (int count = 2 + random.nextInt(3); count > 0; count--) {
-            String table = TABLES.get(random.nextInt(TABLES.size()));
+            boolean isMoved = isDelivered && records.size() >= addedPartitionIndex;
+            String table = isMoved ? "a" : TABLES.get(random.nextInt(TABLES.size()));
             String key = table + "|" + random.nextInt(isDelivered ? KEY_COUNT : 2);
+            if (isMoved) {
+                key = findMovedKey().orElse(key);
+            }
             String operation = upstreamRows.containsKey(key) && random.nextBoolean() ? "d" : "u";
             int amount = 1 + random.nextInt(1000);
             if (isDelivered && random.nextInt(8) == 0) {
@@ -281,17 +297,33 @@ final class DebeziumHistory {
         return truncatedTables;
     }
 
+    /** Returns the key of a row of table a that the added partition has moved. */
+    private Optional<String> findMovedKey() {
+        return IntStream.range(0, KEY_COUNT)
+                .filter(id -> computeNewPartition(id) != id % PARTITION_COUNT)
+                .mapToObj(id -> "a|" + id)
+                .filter(upstreamRows::containsKey)
+                .findFirst();
+    }
+
+    private static int computeNewPartition(int id) {
+        return Utils.toPositive(Utils.murmur2(formatRecordKey(id).getBytes(UTF_8))) % (PARTITION_COUNT + 1);
+    }
+
+    private static String formatRecordKey(int id) {
+        return "{\"id\":%d}".formatted(id);
+    }
+
     /** A truncation has no record key, and key only chooses its partition. */
     private void addEvent(String key, String amount, String fields, String sourceFields) {
         String table = key.substring(0, 1);
         int id = Integer.parseInt(key.substring(2));
-        String recordKey = "{\"id\":%d}".formatted(id);
         int partitionIndex = records.size() >= addedPartitionIndex && table.equals("a")
-                ? Utils.toPositive(Utils.murmur2(recordKey.getBytes(UTF_8))) % (PARTITION_COUNT + 1)
+                ? computeNewPartition(id)
                 : id % PARTITION_COUNT;
         addRecord(
                 new TopicPartition("p.s." + table, partitionIndex),
-                fields.contains("'op':'t'") ? null : recordKey,
+                fields.contains("'op':'t'") ? null : formatRecordKey(id),
                 "{%s,'%s':{'id':%d,'amount':%s},'source':{'connector':'postgresql','schema':'s','table':'%s',%s}}"
                         .formatted(
                                 fields,

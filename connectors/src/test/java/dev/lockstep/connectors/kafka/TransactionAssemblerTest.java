@@ -150,6 +150,10 @@ final class TransactionAssemblerTest {
         source.startAttempt();
         while (deliveredCount < history.records.size() || !isConfirmed || source.hasUnreadRecords()) {
             int nextCount = deliveredCount == 0 || random.nextInt(6) == 0 ? deliveredCount + batchSize : deliveredCount;
+            // The repeated batch is delayed until the source has read all before it.
+            if (deliveredCount < history.repetitionIndex || (deliveredCount == history.repetitionIndex && source.hasUnreadRecords())) {
+                nextCount = Math.min(nextCount, history.repetitionIndex);
+            }
             deliveredCount = deliverRecords(history, source, deliveredCount, nextCount);
             if (!isConfirmed && deliveredCount >= history.deliveredCounts.getFirst() && random.nextInt(4) == 0) {
                 source.execute("ALTER SOURCE $s SET (snapshot_delivered = true)");

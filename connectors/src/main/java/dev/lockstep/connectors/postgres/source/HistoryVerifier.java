@@ -130,11 +130,15 @@ final class HistoryVerifier {
 
     /**
      * Throws unless the slot through which another incarnation has applied the transactions shows that the upstream still has the last
-     * one. A restore removes that slot, or takes it back to before the fork. The slot stays where it is.
+     * one. A restore removes that slot, or takes it back to before the fork. The slot stays where it is. That incarnation creates a later
+     * slot, which no earlier backup has, only after a verification of its own or an operator's RESNAPSHOT.
      */
     static void checkForeignSlot(SourceWriter writer, ReplicationSlots slots, String publicationName)
             throws SQLException {
         long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
+        if (slots.listGenerations().stream().anyMatch(other -> other > generation)) {
+            return;
+        }
         long confirmedLsn = slots.findConfirmedLsn(generation)
                 .orElseThrow(() -> DivergenceException.createGap(
                         "the upstream may have been restored or have failed over: it lacks the earlier replication slot \"%s\"",

@@ -74,6 +74,28 @@ final class IncarnationSlotTest extends MirrorFixture {
         waitForRows("TABLE $t", List.of("1|5"));
     }
 
+    /** The original has taken a snapshot after the state of this copy. */
+    @Test
+    void takesASnapshotIfTheOriginalHasReplacedItsSlot() throws Exception {
+        createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
+        createSource();
+        waitForStreaming();
+        disconnectSource();
+        waitUntil(() -> assertThat(queryUpstream(IDLE_SLOTS_QUERY)).hasSize(1));
+        String slotName = listSlots().getFirst();
+        executeUpstream(
+                "SELECT pg_drop_replication_slot('%s')".formatted(slotName),
+                "SELECT pg_create_logical_replication_slot('%s000', 'pgoutput')".formatted(slotName));
+        ConnectorContext context = createPromotedContext(name);
+
+        ConnectorTask task = ConnectorTask.start(context, new PostgresSource(context), () -> {});
+        try {
+            assertEqualityAtMarker(101);
+        } finally {
+            task.stop();
+        }
+    }
+
     @Test
     void dropsTheSlotOfTheOldPrimaryWithAPromotedTombstone() throws Exception {
         createTables(KEYED_TABLE);
