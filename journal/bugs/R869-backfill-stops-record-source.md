@@ -6,6 +6,6 @@
 
 **Cause.** As in [R771](R771-backfilled-column-stops-source.md), the column was learned from another partition's later row. That fix orders only the sources with a transaction topic.
 
-**Fix.** `SnapshotColumns` saves the `ts_us` of the earliest row with each column, and requires the column only of later changes. Without that field, which old releases of Debezium lack, it requires it of all.
+**Fix.** `SnapshotColumns` saves the position of the earliest row with each column, and requires the column only of later changes. [R988](R988-replay-after-backfill-stops-source.md) chose that position.
 
 **Test.** `DebeziumValueTest.requiresAColumnOnlyOfTheChangesAfterItsSnapshotRow`.

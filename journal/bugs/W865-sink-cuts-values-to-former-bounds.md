@@ -7,6 +7,6 @@
 **Cause.** A view that is bound again loses the bounds that PostgreSQL would not give it, and its feed continues. The sink cast to the types of its connection's start, and required equal types of the table.
 
 **Fix.** Each commit compares the views' types in the catalog that it already fetches, and reconnects if they differ, whichever statement has changed them. A connection removes a bound that the view lacks, which causes
-a snapshot. A numeric with the view's scale is left, since it cannot round, and a view of the target would make the `ALTER` fail.
+a snapshot. A numeric with the view's scale, which cannot round, is left if a view of the target would make the `ALTER` fail.
 
 **Test.** `ColumnBoundsTest`.

@@ -24,7 +24,7 @@ final class GapException extends RuntimeException {
         LAST_AND_UNREAD_COMPACTED("compaction may have deleted unread records, and the last applied one, which would"
                 + " show a refilled log" + COMPACTION_ADVICE),
         TOMBSTONES_COMPACTED(
-                "the source was behind for longer than the topic's delete.retention.ms, so compaction may have"
+                "the table may have been behind for longer than the topic's delete.retention.ms, so compaction may have"
                         + " deleted unread tombstones, whose rows would stay");
 
         private final String description;

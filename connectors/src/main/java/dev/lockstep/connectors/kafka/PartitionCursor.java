@@ -46,6 +46,9 @@ final class PartitionCursor {
     /** The offset of the last malformed record at which the source has stopped. */
     private final String malformedOffsetName;
 
+    /** The offset before which a record may have superseded an unread one that compaction has removed. */
+    private final String supersedingEndName;
+
     private PositionStore positions;
     /** The next offset to examine. It precedes the position until the last record is read again. */
     private long readOffset;
@@ -85,6 +88,7 @@ final class PartitionCursor {
         groupOffsetName = "group offset of " + offsetName;
         groupIncarnationName = "group incarnation of " + offsetName;
         malformedOffsetName = "malformed offset of " + offsetName;
+        supersedingEndName = "superseding end offset of " + offsetName;
     }
 
     PartitionCursor createDryRun() {
@@ -206,6 +210,12 @@ final class PartitionCursor {
         if (endOffset > requiredOffset && compaction.mayHaveRemovedTombstones()) {
             throw new GapException(Reason.TOMBSTONES_COMPACTED, partition);
         }
+        if (!isDryRun
+                && compaction.isAllowed()
+                && endOffset > getNextOffset()
+                && fetchedEndOffset > getSupersedingEnd()) {
+            positions.commitTransaction(supersedingEndName, fetchedEndOffset);
+        }
         isVerified = true;
         readOffset = endOffset;
     }
@@ -244,6 +254,11 @@ final class PartitionCursor {
         if (!isAtMalformedRecord()) {
             positions.commitTransaction(malformedOffsetName, readOffset);
         }
+    }
+
+    /** Returns whether compaction may have removed an unread record with the key of the one that is being read. */
+    boolean mayFollowCompactedRecord() {
+        return readOffset < getSupersedingEnd();
     }
 
     boolean isAtMalformedRecord() {
@@ -339,6 +354,10 @@ final class PartitionCursor {
 
     long getNextOffset() {
         return requireNonNull(positions.getPosition(offsetName));
+    }
+
+    private long getSupersedingEnd() {
+        return requireNonNullElse(positions.getPosition(supersedingEndName), 0L);
     }
 
     private long getSkippedCount() {

@@ -148,6 +148,9 @@ final class RecordApplier implements RecordHandler {
                         "a truncation needs transaction_topic, which orders it among the records of other partitions");
             }
             snapshotCheck.checkEvent(cursor, event, recordMillis);
+            if (cursor.mayFollowCompactedRecord()) {
+                changes.discardUnchangedValues(change);
+            }
             changes.writeChange(change);
         };
     }

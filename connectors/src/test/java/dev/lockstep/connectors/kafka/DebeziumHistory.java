@@ -1,7 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -9,10 +7,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -185,7 +185,8 @@ final class DebeziumHistory {
             // A snapshot's rows can bring the unknown amounts before or after the following transactions.
             consistentContents.addAll(List.of(listExpectedRows(), listUpstreamRows()));
             // Rows after the last transaction would repair what these variants can damage.
-            boolean isRepairOmitted = index == count - 1 && (variant == Variant.UNCHANGED_VALUES || variant == Variant.ADDED_PARTITION);
+            boolean isRepairOmitted =
+                    index == count - 1 && (variant == Variant.UNCHANGED_VALUES || variant == Variant.ADDED_PARTITION);
             if (!isRepairOmitted && random.nextBoolean()) {
                 addRows(upstreamRows, commitLsn, lsn, true);
             }
@@ -198,7 +199,8 @@ final class DebeziumHistory {
         records.addAll(records.stream()
                 .skip(firstIndex)
                 .filter(record -> record.partition.equals(partition)
-                        || (variant == Variant.ADDED_PARTITION && record.partition.topic().equals(partition.topic())))
+                        || (variant == Variant.ADDED_PARTITION
+                                && record.partition.topic().equals(partition.topic())))
                 .toList());
     }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Debezium's events of one table, which a source applies one by one. */
 @Timeout(300)
@@ -226,14 +227,16 @@ final class DebeziumValueTest {
                 .containsExactly("1");
     }
 
-    /** The first record stands for another partition's. */
-    @Test
-    void requiresAColumnOnlyOfTheChangesAfterItsSnapshotRow() {
+    /** The second record is another partition's or a replay's. In sourceFields, {@code N} stands for the position in the stream. */
+    @ParameterizedTest
+    @ValueSource(strings = {"'connector':'postgresql','sequence':'[\\'N\\',\\'1\\']'", "'connector':'mysql','ts_ms':N"})
+    void requiresAColumnOnlyOfTheChangesAfterItsSnapshotRow(String sourceFields) {
         createSource(
                 "(id int PRIMARY KEY, region text)",
-                "{'op':'r','after':{'id':1,'region':'north'},'ts_us':20,'source':{'snapshot':'incremental'}}",
-                "{'op':'u','after':{'id':2},'ts_us':10}",
-                "{'op':'u','after':{'id':3},'ts_us':30}");
+                "{'op':'r','after':{'id':1,'region':'north'},'ts_ms':20,'source':{'snapshot':'incremental',%s}}"
+                        .formatted(sourceFields.replace("N", "20")),
+                "{'op':'u','after':{'id':2},'ts_ms':30,'source':{%s}}".formatted(sourceFields.replace("N", "10")),
+                "{'op':'u','after':{'id':3},'ts_ms':40,'source':{%s}}".formatted(sourceFields.replace("N", "20")));
 
         waitForError("offset=2: the change lacks column \"region\"");
         waitForRows("1|north", "2|null");

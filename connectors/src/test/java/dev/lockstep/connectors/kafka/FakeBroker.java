@@ -323,6 +323,7 @@ final class FakeBroker implements AutoCloseable {
     private static FetchResponseData.PartitionData readBatch(Log log, int offset) {
         FetchResponseData.PartitionData data = new FetchResponseData.PartitionData()
                 .setHighWatermark(log.values.size())
+                .setLastStableOffset(log.values.size())
                 .setLogStartOffset(log.firstOffset)
                 .setRecords(MemoryRecords.EMPTY);
         if (offset < log.firstOffset || offset > log.values.size()) {

@@ -2,11 +2,14 @@ package dev.lockstep.connectors.kafka;
 
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.connectors.ConnectorCluster;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -54,6 +57,17 @@ final class RecordGapTest {
     }
 
     @Test
+    void passesNoCompactedOffsetsForRowsOfUnknownAge() {
+        execute("INSERT INTO $t VALUES (1)");
+        setValues(0, "{'id':1}", FakeBroker.COMPACTED, "{'id':2}");
+
+        createSource("allow_compaction = true, start_offsets = '0:1'");
+
+        acceptGap("unread tombstones");
+        waitForIds("1", "2");
+    }
+
+    @Test
     void deletesAtDebeziumsTombstoneIfCompactionIsAllowed() {
         setValues(
                 0,
@@ -65,6 +79,25 @@ final class RecordGapTest {
         createSource(DEBEZIUM_OPTIONS + ", allow_compaction = true");
 
         waitForIds("2");
+    }
+
+    @Test
+    void keepsNoUnchangedValueAfterCompactedRecords() {
+        execute("ALTER TABLE $t ADD COLUMN body text");
+        String insert = "{'op':'c','after':{'id':%d,'body':'old'}}";
+        String update = "{'op':'u','after':{'id':%d,'body':'__debezium_unavailable_value'}}";
+        List<String> values = new ArrayList<>(
+                List.of(insert.formatted(1), FakeBroker.COMPACTED, update.formatted(1), insert.formatted(2)));
+        setValues(0, values.toArray(String[]::new));
+        createSource(DEBEZIUM_OPTIONS + ", allow_compaction = true");
+        waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT id FROM " + name)).hasSize(2));
+        values.addAll(List.of(update.formatted(2), insert.formatted(3)));
+        setValues(0, values.toArray(String[]::new));
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT body FROM %s WHERE id > 1".formatted(name)))
+                .containsExactly("old", "old"));
+        assertThatThrownBy(() -> CLUSTER.queryRows("SELECT body FROM %s WHERE id = 1".formatted(name)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNREPRESENTABLE_SOURCE_VALUE);
     }
 
     @Test

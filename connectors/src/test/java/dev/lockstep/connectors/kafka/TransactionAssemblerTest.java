@@ -31,7 +31,7 @@ final class TransactionAssemblerTest {
     private static final String LOST_POSITION_GAP = "has lost its position";
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("lockstep.seedCount", 16));
+        return IntStream.range(0, Integer.getInteger("lockstep.seedCount", 24));
     }
 
     /** Every visible state is an upstream commit, and neither the gaps nor the last rows depend on the order of the fetches. */
@@ -151,7 +151,8 @@ final class TransactionAssemblerTest {
         while (deliveredCount < history.records.size() || !isConfirmed || source.hasUnreadRecords()) {
             int nextCount = deliveredCount == 0 || random.nextInt(6) == 0 ? deliveredCount + batchSize : deliveredCount;
             // The repeated batch is delayed until the source has read all before it.
-            if (deliveredCount < history.repetitionIndex || (deliveredCount == history.repetitionIndex && source.hasUnreadRecords())) {
+            if (deliveredCount < history.repetitionIndex
+                    || (deliveredCount == history.repetitionIndex && source.hasUnreadRecords())) {
                 nextCount = Math.min(nextCount, history.repetitionIndex);
             }
             deliveredCount = deliverRecords(history, source, deliveredCount, nextCount);

@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param oldRow an object if the event has one. It may have only the replica identity.
  * @param transactionId 0 if it is unknown
  * @param createdMicros when Debezium created the event, or 0 if it is unknown
+ * @param streamPosition orders a change with the rows of snapshots, also after a replay. For PostgreSQL it is the LSN of the previous
+ *     commit. Otherwise it is the time of a change's commit, or of a row's event.
  */
 public record DebeziumChange(
         Operation operation,
@@ -26,11 +30,14 @@ public record DebeziumChange(
         JsonNode newRow,
         byte @Nullable [] recordKey,
         long transactionId,
-        long createdMicros) {
+        long createdMicros,
+        long streamPosition) {
     /** Stands for a large value that an update has not changed. */
     static final String PLACEHOLDER = "__debezium_unavailable_value";
     /** The placeholder in columns of text and of bytes in any encoding, and as JSON in arrays of those, of integers, dates and UUIDs, and in an hstore. */
     private static final ImmutableSet<String> PLACEHOLDER_TEXTS = listPlaceholderTexts(PLACEHOLDER.getBytes(UTF_8));
+
+    private static final Pattern PREVIOUS_COMMIT_LSN = Pattern.compile("\\[\"(\\d{1,18})\"");
 
     public enum Operation {
         /** A row of a snapshot. */
@@ -58,7 +65,17 @@ public record DebeziumChange(
                 event.path("after"),
                 recordKey,
                 event.path("source").path("txId").asLong(),
-                event.path("ts_us").asLong());
+                event.path("ts_us").asLong(),
+                parseStreamPosition(event, operation));
+    }
+
+    private static long parseStreamPosition(JsonNode event, Operation operation) {
+        JsonNode source = event.path("source");
+        if (!source.path("connector").asText().equals("postgresql")) {
+            return (operation == Operation.READ ? event : source).path("ts_ms").asLong();
+        }
+        Matcher matcher = PREVIOUS_COMMIT_LSN.matcher(source.path("sequence").asText());
+        return matcher.lookingAt() ? Long.parseLong(matcher.group(1)) : 0;
     }
 
     /** Returns whether a field of the new row stands for an unchanged value. */

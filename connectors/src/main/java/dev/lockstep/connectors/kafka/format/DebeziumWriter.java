@@ -67,6 +67,14 @@ public final class DebeziumWriter {
         rows.deleteAllRows();
     }
 
+    /** Deletes the row from which change would take a value that it omits, so that the value becomes an error instead of a stale one. */
+    public void discardUnchangedValues(DebeziumChange change) {
+        if (change.operation() == Operation.UPDATE
+                && change.newRow().valueStream().anyMatch(DebeziumChange::isPlaceholder)) {
+            rows.deleteRow(change.newRow());
+        }
+    }
+
     public void writeChange(DebeziumChange change) {
         checkRecordKey(change.recordKey());
         // Debezium turns the update of a key into a delete and an insert only if the upstream table has that key.
@@ -81,7 +89,8 @@ public final class DebeziumWriter {
                         change.newRow(),
                         null,
                         change.transactionId(),
-                        change.createdMicros()));
+                        change.createdMicros(),
+                        change.streamPosition()));
             }
             return;
         }
@@ -106,9 +115,9 @@ public final class DebeziumWriter {
             }
         }
         if (change.operation() == Operation.READ) {
-            snapshotColumns.addColumns(columns, change.createdMicros());
+            snapshotColumns.addColumns(columns, change.streamPosition());
         } else if (change.newRow().isObject()) {
-            snapshotColumns.checkColumns(columns, change.createdMicros());
+            snapshotColumns.checkColumns(columns, change.streamPosition());
         }
         if (unchangedColumns.isEmpty()) {
             rows.insertRow(change.newRow());

@@ -17,8 +17,8 @@ final class SnapshotColumns {
     private final String topic;
     private final PositionStore positions;
     private final List<String> localColumnNames;
-    /** By column index, when Debezium created the earliest row with that column, in microseconds, or 0 if that is unknown. */
-    private final Map<Integer, Long> timesByColumn = new TreeMap<>();
+    /** By column index, the lowest {@link DebeziumChange#streamPosition} of a row with that column. */
+    private final Map<Integer, Long> positionsByColumn = new TreeMap<>();
 
     SnapshotColumns(TableDefinition table, String topic, PositionStore positions, List<String> localColumnNames) {
         this.localColumnNames = localColumnNames;
@@ -26,26 +26,27 @@ final class SnapshotColumns {
         this.topic = topic;
         this.positions = positions;
         table.listVisibleColumns()
-                .forEach(column -> timesByColumn.compute(column, (_, _) -> positions.getPosition(formatName(column))));
+                .forEach(column ->
+                        positionsByColumn.compute(column, (_, _) -> positions.getPosition(formatName(column))));
     }
 
     /** Saves the columns of a snapshot's row with the open transaction. */
-    void addColumns(BitSet rowColumns, long createdMicros) {
+    void addColumns(BitSet rowColumns, long streamPosition) {
         rowColumns.stream()
-                .filter(column -> createdMicros < timesByColumn.getOrDefault(column, Long.MAX_VALUE))
+                .filter(column -> streamPosition < positionsByColumn.getOrDefault(column, Long.MAX_VALUE))
                 .forEach(column -> {
-                    positions.putPosition(formatName(column), createdMicros);
-                    timesByColumn.put(column, createdMicros);
+                    positions.putPosition(formatName(column), streamPosition);
+                    positionsByColumn.put(column, streamPosition);
                 });
     }
 
     /** Throws if the new row of a change lacks a column of an earlier row. Another partition's row can be later, and have an added column. */
-    void checkColumns(BitSet rowColumns, long createdMicros) {
-        if (timesByColumn.isEmpty() && table.primaryKey().stream().allMatch(rowColumns::get)) {
+    void checkColumns(BitSet rowColumns, long streamPosition) {
+        if (positionsByColumn.isEmpty() && table.primaryKey().stream().allMatch(rowColumns::get)) {
             checkFirstRow(rowColumns);
         }
-        timesByColumn.forEach((column, rowMicros) -> {
-            if (!rowColumns.get(column) && createdMicros >= rowMicros) {
+        positionsByColumn.forEach((column, rowPosition) -> {
+            if (!rowColumns.get(column) && streamPosition >= rowPosition) {
                 throw RecordDecoder.createError(
                         "the change lacks column \"%s\", which the snapshot had, so that is generated or dropped upstream;"
                                 + " drop it from table \"%s\", and set unknown_fields = ignore",

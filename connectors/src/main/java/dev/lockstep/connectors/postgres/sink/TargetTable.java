@@ -89,8 +89,8 @@ final class TargetTable {
     }
 
     /**
-     * Removes the bounds that would cut or round the view's values. A numeric with the view's scale stays, since it refuses what it cannot
-     * hold, and PostgreSQL alters no column that a view reads.
+     * Removes the bounds that the view's columns lack. PostgreSQL alters no column on which another object depends, so such a numeric
+     * stays if it has the view's scale. It then refuses what it cannot hold.
      */
     void widenColumns() throws SQLException {
         List<String> expected = listColumnDefinitions();
@@ -98,7 +98,9 @@ final class TargetTable {
             int index = expected.indexOf(removeBounds(definition));
             if (index >= 0 && !expected.contains(definition)) {
                 DataType type = getTargetType(index);
-                if (!type.isFixedPoint() || !definition.endsWith("," + type.scale() + ")")) {
+                if (!type.isFixedPoint()
+                        || !definition.endsWith("," + type.scale() + ")")
+                        || !hasDependents(columns.get(index))) {
                     executeUpdate(
                             connection,
                             "ALTER TABLE %s ALTER COLUMN %s TYPE %s"
@@ -110,6 +112,12 @@ final class TargetTable {
                 }
             }
         }
+    }
+
+    private boolean hasDependents(Column column) throws SQLException {
+        return !queryRows(connection, """
+                SELECT FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+                WHERE refclassid = 'pg_class'::regclass AND attrelid = to_regclass(?) AND attname = ?::name AND deptype = 'n'""", _ -> true, name, column.name()).isEmpty();
     }
 
     private static String removeBounds(String columnDefinition) {

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view's column loses the length or precision with which the sink has created its table. Concurrent DDL would abort the scripts. */
 @Isolated
@@ -47,14 +49,15 @@ final class ColumnBoundsTest extends SinkFixture {
     void keepsANumericWithTheViewsScaleThatAViewOfTheTargetReads() throws SQLException {
         createNumericSink("numeric(9,2)", "CREATE VIEW report AS SELECT value FROM $v");
 
-        waitUntil(() -> assertThat(queryTarget("SELECT value FROM report")).containsExactly("2.25"));
+        waitUntil(() -> assertThat(queryTarget("SELECT value FROM report")).containsExactly("12.25"));
     }
 
-    @Test
-    void widensANumericWithAnotherScale() throws SQLException {
-        createNumericSink("numeric(9,1)", "");
+    @ParameterizedTest
+    @ValueSource(strings = {"numeric(9,1)", "numeric(3,2)"})
+    void widensANumeric(String targetType) throws SQLException {
+        createNumericSink(targetType, "");
 
-        waitForValue("2.25");
+        waitForValue("12.25");
     }
 
     private void createNumericSink(String targetType, String targetScript) throws SQLException {
@@ -66,7 +69,7 @@ final class ColumnBoundsTest extends SinkFixture {
         waitForValue("1.00");
         stopSink();
         executeInTarget("ALTER TABLE $v ALTER COLUMN value TYPE %s; %s".formatted(targetType, targetScript));
-        CLUSTER.execute(expandName("UPDATE $v_table SET amount = 2.25"));
+        CLUSTER.execute(expandName("UPDATE $v_table SET amount = 12.25"));
         CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
     }
 }
