@@ -137,6 +137,7 @@ class ConcurrentSchemaChangeTest {
                 "ALTER TABLE @ ALTER fee SET DEFAULT 2; COMMIT; ALTER TABLE @ ALTER fee TYPE text",
                 "ALTER TABLE @ ALTER booked_at SET DEFAULT '2020-01-01'",
                 "ALTER TABLE @ DROP fee, DROP booked_at",
+                "ALTER TABLE @ ADD PRIMARY KEY (id)",
                 "ALTER TABLE @ ADD tier int DEFAULT 3; COMMIT; ALTER TABLE @ ADD PRIMARY KEY (id)"
             })
     void recognizesAReplayThatOmitsTheChangedColumns(String migration) {
@@ -177,6 +178,18 @@ class ConcurrentSchemaChangeTest {
         assertThat(replayInsertsOfAnEarlierDefault())
                 .as("the outcome of the replay")
                 .isEqualTo("ok");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD PRIMARY KEY (id)", "ALTER note TYPE text USING note || ''"})
+    void refusesNoReplayThatOmitsAnAddedColumnOfARewrittenTable(String rewrite) {
+        execute("ALTER TABLE @ ALTER id SET NOT NULL, ADD tier int");
+        UnaryOperator<Transaction> changes =
+                insert -> insert.insert(client.getTable(name)).set("id", 2).set("tier", 5);
+        replayInsert(changes).join();
+        execute("ALTER TABLE @ " + rewrite);
+
+        assertThat(getOutcome(replayInsert(changes))).isIn("ok", "outcome_unknown");
     }
 
     private String replayInsertsOfAnEarlierDefault() {

@@ -145,6 +145,11 @@ public record DroppedTables(
                 return !versions.isEmpty();
             }
             CatalogTable dropped = versions.getFirst();
+            // After a rewrite, an insert has words for the added columns that it could omit before.
+            if (streamVersions(catalog)
+                    .anyMatch(version -> version.id() != id && version.getOriginalId() == dropped.getOriginalId())) {
+                return true;
+            }
             return catalog.findRelation(dropped.name()) instanceof CatalogTable successor
                     && (!successor.columns().equals(dropped.columns())
                             || !successor.declaredDefaults().equals(dropped.declaredDefaults())

@@ -136,6 +136,11 @@ public record CatalogTable(
                 .toList();
     }
 
+    /** Returns this table with a primary key, whose constraints {@code keyedColumns} have. Its rows need a rewrite. */
+    public CatalogTable withPrimaryKey(List<Column> keyedColumns, List<Integer> primaryKey) {
+        return withDefinition(new TableDefinition(id(), name(), keyedColumns, primaryKey), declaredDefaults, evolution);
+    }
+
     public CatalogTable withName(String newName) {
         return withDefinition(definition.withName(newName), declaredDefaults, evolution);
     }

@@ -159,11 +159,7 @@ final class TableBinder {
                 .toList();
         List<Integer> key =
                 keyNames.stream().map(table.definition()::getColumnIndex).toList();
-        return new CatalogTable(
-                new TableDefinition(table.id(), table.name(), columns, key),
-                table.declaredDefaults(),
-                table.retention(),
-                table.evolution());
+        return table.withPrimaryKey(columns, key);
     }
 
     /** Takes the retention options; one that is absent keeps its value in {@code current}. The zone goes with the column. */
