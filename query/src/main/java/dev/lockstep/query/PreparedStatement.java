@@ -3,13 +3,12 @@ package dev.lockstep.query;
 import com.google.common.collect.Streams;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement with its parameter types and result columns. It is bound again for each execution.
@@ -25,10 +24,11 @@ public record PreparedStatement(
         this(parsed, parameterTypes, parameterTypes, columns);
     }
 
-    /** Throws FEATURE_NOT_SUPPORTED if {@code catalog} gives a parameter another type, since its value has been converted already. */
-    void checkParameterTypes(Catalog catalog, Catalog targetCatalog) {
+    /** Describes a parameter to which {@code catalog} gives another type than its value was converted to, or returns null. */
+    @Nullable
+    String findChangedParameter(Catalog catalog, Catalog targetCatalog) {
         if (declaredTypes.equals(parameterTypes)) {
-            return;
+            return null;
         }
         List<DataType> actualTypes =
                 Binder.describe(catalog, targetCatalog, parsed, declaredTypes).parameterTypes();
@@ -36,14 +36,10 @@ public record PreparedStatement(
             DataType described = parameterTypes.get(index);
             DataType actual = actualTypes.get(index);
             if (described.kind() != actual.kind() || described.isPaddedText() != actual.isPaddedText()) {
-                throw LockstepException.format(
-                        ErrorCode.FEATURE_NOT_SUPPORTED,
-                        "parameter $%d was prepared as %s, but is %s at the AS OF timestamp; cast it, or give the timestamp as a literal",
-                        index + 1,
-                        described,
-                        actual);
+                return "parameter $%d was prepared as %s, but is %s".formatted(index + 1, described, actual);
             }
         }
+        return null;
     }
 
     /** Returns whether a client that has this statement's description reads {@code actual} under the right names and types. */

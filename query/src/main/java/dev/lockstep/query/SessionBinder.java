@@ -152,7 +152,7 @@ final class SessionBinder {
         }
     }
 
-    private boolean hasAsOfParameter(ParsedStatement parsed) {
+    boolean hasAsOfParameter(ParsedStatement parsed) {
         try {
             Binder.findAsOfTimestamp(parsed.syntax(), List.of(), settings.getTimeZone());
             return false;

@@ -505,7 +505,8 @@ final class SessionTransaction implements WriteContext {
     private void checkReadable(LogicalPlan plan, Catalog committedCatalog, Set<Integer> visitedIds) {
         for (int relationId : LogicalPlans.getScannedRelationIds(plan)) {
             checkCommitted(relationId);
-            if (writes.getWrittenTableIds().contains(relationId) || hasWrittenSuccessor(committedCatalog, relationId)) {
+            if (writes.getWrittenTableIds().contains(relationId)
+                    || hasWrittenOtherVersion(committedCatalog, relationId)) {
                 throw createUncommittedError(committedCatalog, relationId);
             }
             if (visitedIds.add(relationId) && committedCatalog.findRelation(relationId) instanceof CatalogView view) {
@@ -514,16 +515,12 @@ final class SessionTransaction implements WriteContext {
         }
     }
 
-    /** Returns whether the transaction has written a table that has replaced a table of its snapshot. An AS OF means the replaced one. */
-    private boolean hasWrittenSuccessor(Catalog readCatalog, int relationId) {
-        Catalog newest = backend.getCachedCatalog();
+    /** Returns whether concurrent DDL has replaced a table that a query reads by a written one, or the reverse. An AS OF means the table of its timestamp. */
+    private boolean hasWrittenOtherVersion(Catalog readCatalog, int relationId) {
         return findReadSnapshot() != null
                 && findPendingCatalog() == null
-                && newest.getVersion() != readCatalog.getVersion()
                 && readCatalog.findRelation(relationId) instanceof CatalogTable read
-                && writes.getWrittenTableIds().stream()
-                        .anyMatch(id -> newest.findRelation(id) instanceof CatalogTable written
-                                && TransactionBindings.isSuccessor(written, read));
+                && bindings.hasWrittenVersionOf(read, writes.getWrittenTableIds());
     }
 
     void checkWritable() {

@@ -74,7 +74,8 @@ record SnapshotBinder(
         if (!needsSnapshot(query, binder)) {
             return rebindWithoutSnapshot(statement, options);
         }
-        if (transaction.findReadSnapshot() != null && transaction.findPendingCatalog() == null) {
+        boolean readsRows = !(statement instanceof Statement.CreateTableAs create) || create.withData();
+        if (readsRows && transaction.findReadSnapshot() != null && transaction.findPendingCatalog() == null) {
             // The snapshot's definitions may lead to other tables than those that the transaction has written.
             transaction.checkReadable(query.plan(), binder.getLastCatalog());
         }

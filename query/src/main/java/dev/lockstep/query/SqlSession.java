@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -209,13 +208,7 @@ public final class SqlSession {
             // The client converts its parameters and results by these types, which another gateway may have changed.
             if (description.readsRelations()
                     && takesNewSnapshot(parsed)
-                    && binder.fetchCatalog(
-                                            parsed.isQuery()
-                                                    ? settings.getReadOptions(seenTimestamp)
-                                                    : ReadOptions.STRICT,
-                                            0)
-                                    .getVersion()
-                            != cachedVersion) {
+                    && fetchExecutionCatalog(parsed).getVersion() != cachedVersion) {
                 description = describeStatement(parsed, declaredTypes);
             }
             return new PreparedStatement(
@@ -229,6 +222,16 @@ public final class SqlSession {
         return !(parsed.syntax() instanceof StatementSyntax.SchemaChange)
                 && openTransaction().findSnapshot() == null
                 && binder.findAsOfTimestamp(parsed, List.of()) == null;
+    }
+
+    /** Returns a catalog that is as fresh as the statement's execution requires. A freshness bound does not apply to AS OF. */
+    private Catalog fetchExecutionCatalog(ParsedStatement parsed) {
+        if (parsed.isQuery() && !binder.hasAsOfParameter(parsed)) {
+            return binder.fetchCatalog(settings.getReadOptions(seenTimestamp), 0);
+        }
+        return parsed.isQuery() && !settings.readsStrictly()
+                ? backend.getCachedCatalog()
+                : waiter.await(backend.fetchCatalog());
     }
 
     /** Describes a query against the catalog of the transaction's snapshot, as {@link SnapshotBinder} will bind it. */
@@ -247,7 +250,7 @@ public final class SqlSession {
     }
 
     public StatementResult execute(PreparedStatement prepared, List<Literal> values) {
-        StatementResult result = execute(prepared.parsed(), values, prepared::checkParameterTypes);
+        StatementResult result = execute(prepared.parsed(), values, prepared);
         if (result instanceof Rows rows && !prepared.describesColumns(rows.columns())) {
             rows.cursor().close();
             abort();
@@ -257,12 +260,12 @@ public final class SqlSession {
     }
 
     public StatementResult execute(ParsedStatement parsed, List<Literal> values) {
-        return execute(parsed, values, (_, _) -> {});
+        return execute(parsed, values, null);
     }
 
     private StatementResult execute(
-            ParsedStatement parsed, List<Literal> values, BiConsumer<Catalog, Catalog> parameterCheck) {
-        Supplier<StatementResult> action = () -> dispatch(parsed, values, parameterCheck);
+            ParsedStatement parsed, List<Literal> values, @Nullable PreparedStatement prepared) {
+        Supplier<StatementResult> action = () -> dispatch(parsed, values, prepared);
         return isPlainRollback(parsed) ? runWithoutTimeout(action) : runStatement(action);
     }
 
@@ -332,7 +335,7 @@ public final class SqlSession {
                     if (parsed.syntax() instanceof StatementSyntax.SessionCommand(Statement.CreateSavepoint _)) {
                         throw SqlErrors.createUnsupported("SAVEPOINT outside a PostgreSQL connection");
                     }
-                    switch (dispatch(parsed, List.of(), (_, _) -> {})) {
+                    switch (dispatch(parsed, List.of(), null)) {
                         case Command _ -> {}
                         case Write write -> scriptWrites.add(write.statement());
                         case Rows rows -> readResult(rows, handler);
@@ -481,9 +484,9 @@ public final class SqlSession {
         }
     }
 
-    /** {@code parameterCheck} gets the catalog of a query whose names may refer to dropped relations, and that of its target. */
+    /** {@code prepared} has the types to which {@code values} were converted, unless it is null. */
     private StatementResult dispatch(
-            ParsedStatement parsed, List<Literal> values, BiConsumer<Catalog, Catalog> parameterCheck) {
+            ParsedStatement parsed, List<Literal> values, @Nullable PreparedStatement prepared) {
         if (status == TransactionStatus.FAILED) {
             return endFailedBlock(parsed);
         }
@@ -505,8 +508,8 @@ public final class SqlSession {
                     storesResult ? settings.getStrictReadOptions() : settings.getReadOptions(seenTimestamp),
                     current.findSnapshot() == null);
             Snapshot snapshot = current.findSnapshot();
-            if (snapshot != null && snapshot.hasRestoredRelations()) {
-                parameterCheck.accept(binder.getLastCatalog(), binder.getLastTargetCatalog());
+            if (snapshot != null && prepared != null) {
+                checkParameterTypes(prepared, snapshot);
             }
         } else if (!parsed.isWrite() && !(statement instanceof Statement.ChangeCatalog)) {
             statement = snapshotBinder.rebindWithoutSnapshot(statement, ReadOptions.STRICT);
@@ -579,6 +582,29 @@ public final class SqlSession {
             case Statement.ShowVariable show -> TextRows.create("SHOW", show.name(), List.of(getVariable(show.name())));
             default -> new StatementResult.Protocol(statement);
         };
+    }
+
+    /** A statement is described by the newest catalog, but a query is bound against that of its snapshot. */
+    private void checkParameterTypes(PreparedStatement prepared, Snapshot snapshot) {
+        boolean isEarlier = openTransaction().findPendingCatalog() == null
+                && binder.getLastCatalogVersion() < backend.getCachedCatalog().getVersion();
+        String change = isEarlier || snapshot.hasRestoredRelations()
+                ? prepared.findChangedParameter(binder.getLastCatalog(), binder.getLastTargetCatalog())
+                : null;
+        if (change == null) {
+            return;
+        }
+        if (snapshot.isAsOf()) {
+            throw LockstepException.format(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "%s at the AS OF timestamp; cast it, or give the timestamp as a literal",
+                    change);
+        }
+        throw LockstepException.format(
+                settings.readsStrictly() ? ErrorCode.CATALOG_CONFLICT : ErrorCode.STALENESS_EXCEEDED,
+                "%s at timestamp=%d; read at a later timestamp",
+                change,
+                snapshot.timestamp());
     }
 
     private Statement.ChangeCatalog changeCatalog(ParsedStatement parsed, List<Literal> values) {

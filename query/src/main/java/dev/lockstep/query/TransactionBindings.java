@@ -62,6 +62,12 @@ final class TransactionBindings {
         table.definition().listVisibleColumns().forEach(writtenColumns.computeIfAbsent(table, _ -> new BitSet())::set);
     }
 
+    /** Returns whether one of {@code writtenIds} has replaced {@code table}, or was replaced by it. */
+    boolean hasWrittenVersionOf(CatalogTable table, Set<Integer> writtenIds) {
+        return writtenColumns.keySet().stream()
+                .anyMatch(written -> writtenIds.contains(written.id()) && isSuccessor(written, table));
+    }
+
     Set<Integer> getCopiedTableIds() {
         return copiedTables.keySet();
     }
@@ -114,7 +120,7 @@ final class TransactionBindings {
     }
 
     /** Returns whether {@code table} has the name of {@code earlier}, or is a recorded rewrite of it. */
-    static boolean isSuccessor(CatalogTable table, CatalogTable earlier) {
+    private static boolean isSuccessor(CatalogTable table, CatalogTable earlier) {
         return table.name().equals(earlier.name()) || table.getOriginalId() == earlier.getOriginalId();
     }
 

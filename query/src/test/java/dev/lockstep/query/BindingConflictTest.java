@@ -111,6 +111,23 @@ final class BindingConflictTest {
         assertThat(findOutcome(clerk, "COMMIT")).isEqualTo(expectedOutcome);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE t ALTER amount TYPE numeric(18,2)", RECREATE})
+    void refusesAFirstQueryOfATableThatHasReplacedAWrittenOne(String migration) {
+        runScript(block, "BEGIN; INSERT INTO t VALUES (3, 30)");
+        runScript(other, migration);
+
+        assertThat(findOutcome(block, "SELECT sum(amount) FROM t")).isEqualTo("0A000");
+    }
+
+    @Test
+    void copiesTheColumnsOfAWrittenTable() {
+        assertThat(findOutcome(
+                        block,
+                        "INSERT INTO archive SELECT id FROM t; CREATE TABLE copied AS TABLE archive WITH NO DATA"))
+                .isEqualTo("ok");
+    }
+
     @Test
     void guardsAnUpsertFromItsOwnTable() {
         runScript(block, "BEGIN; SELECT count(*) FROM archive");

@@ -2,16 +2,24 @@ package dev.lockstep.query;
 
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.parser.SqlParser;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session sees the definitions that another gateway has committed, with or without a freshness bound. */
@@ -36,6 +44,37 @@ final class StaleDescriptionTest {
                 .singleElement()
                 .asString()
                 .doesNotContain("date");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"off, CATALOG_CONFLICT", "1min, STALENESS_EXCEEDED"})
+    void refusesAParameterThatWasConvertedByANewerDefinition(String bound, ErrorCode expectedCode) {
+        runScript(backend.openSession(), "CREATE TABLE t (at timestamp); CREATE VIEW v AS SELECT at FROM t");
+        SqlSession block = backend.openSession();
+        runScript(block, "SET max_staleness = '%s'; SET min_timestamp = 0; BEGIN; TABLE t".formatted(bound));
+        runScript(backend.openSession(), "DROP VIEW v; CREATE VIEW v AS SELECT at::date FROM t");
+        PreparedStatement prepared = backend.openSession()
+                .prepare(SqlParser.parse("SELECT count(*) FROM v WHERE at > $1").getFirst(), List.of());
+
+        assertThatThrownBy(() -> block.execute(prepared, List.of(new Literal(LocalDate.EPOCH, DataType.DATE))))
+                .hasFieldOrPropertyWithValue("code", expectedCode)
+                .hasMessageContaining("was prepared as date");
+    }
+
+    @Test
+    void describesAQueryWithAnAsOfParameterWhileTheBoundIsExceeded() {
+        runScript(backend.openSession(), "CREATE TABLE t (at timestamp)");
+        Backend stalled = Reflection.newProxy(
+                Backend.class,
+                (_, method, arguments) -> method.getName().equals("acquireSnapshot")
+                        ? CompletableFuture.failedFuture(new LockstepException(ErrorCode.STALENESS_EXCEEDED, "stalled"))
+                        : method.invoke(backend, arguments));
+        SqlSession session = new SqlSession(stalled, EmbeddedBackend.USER_NAME);
+        runScript(session, "SET max_staleness = '1s'; SET min_timestamp = 0");
+
+        assertThat(session.prepare(SqlParser.parse("TABLE t AS OF $1").getFirst(), List.of())
+                        .parameterTypes())
+                .containsExactly(DataType.BIGINT);
     }
 
     /** Its catalog lacks the last change until it awaits a timestamp, which with a bound must not need the sequencers. */
