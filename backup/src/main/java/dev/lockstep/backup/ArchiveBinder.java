@@ -46,7 +46,7 @@ record ArchiveBinder(
         if (needsId) {
             archive.createIdentity(new ArchiveIdentity(
                     cluster.createRandom().nextLong(1, Long.MAX_VALUE),
-                    ArchiveBinding.UNIDENTIFIED.equals(bound) || hasEarlierContinuousBase(archive)));
+                    hasEarlierContinuousBase(archive)));
             archive = location.withCurrentId();
         }
         ArchiveBinding next = archive.getBinding();
@@ -68,7 +68,7 @@ record ArchiveBinder(
     }
 
     /**
-     * Returns whether the continuous archive of release 0.2.0 wrote the newest base, which a former standby cannot know otherwise. A
+     * Returns whether the continuous archive of release 0.2.0 wrote the newest base, whatever the cluster has archived elsewhere. A
      * base's snapshot has the leases of its writer. A damaged one counts as a backup.
      */
     private static boolean hasEarlierContinuousBase(Archive archive) {

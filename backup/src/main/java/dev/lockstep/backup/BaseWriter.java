@@ -145,7 +145,7 @@ final class BaseWriter {
         return base;
     }
 
-    /** A base of release 0.2.0 does not say who wrote it, so it counts as a backup unless the cluster had a continuous archive here. */
+    /** A base of release 0.2.0 does not say who wrote it, so it counts as a backup unless the location's identity adopts it. */
     private Retention inheritRetention(Base previous) {
         if (previous.retention() != null
                 || archive.findIdentity()

@@ -269,8 +269,8 @@ public final class Gateway implements Backend {
         });
     }
 
-    /** An answer from the catalog alone waits for no timestamp, and so would not meet a synchronous archive's fence. */
-    private CompletableFuture<Snapshot> fetchConfirmedSnapshot() {
+    /** Like {@link #fetchStrictSnapshot}, but fails behind a synchronous archive's fence. Use it for each answer that waits for no later timestamp. */
+    public CompletableFuture<Snapshot> fetchConfirmedSnapshot() {
         return EventLoopCalls.callOnEventLoop(
                 environment,
                 () -> catalogs.acquireStrictSnapshot()

@@ -42,10 +42,11 @@ class EarlierArchiveTest extends ArchiveFixture {
 
         assertThat(fetchStatus().archive().error()).contains("has lost this cluster's archive");
         store.setUnmountedOn(_ -> false);
-        simulation.runUntil(
-                () -> !store.getObjects()
-                        .containsKey(tools.openArchive().getBases().formatName(0)),
-                TIMEOUT);
+        simulation.runUntil(() -> tools.openArchive().getBases().findLastNumber() >= 4, TIMEOUT);
+        assertThat(tools.openArchive().listBaseNumbers())
+                .as("the backup, and the continuous bases that have not expired")
+                .contains(0L)
+                .doesNotContain(1L);
     }
 
     @Test

@@ -56,7 +56,7 @@ class StalledLogReadTest extends ArchiveFixture {
 
         promoteStandby(standby, null);
 
-        for (CompletableFuture<?> read : List.of(gateway.fetchCatalog(), snapshots.listSnapshots())) {
+        for (CompletableFuture<?> read : List.of(gateway.fetchCatalog(), gateway.fetchConfirmedSnapshot(), snapshots.listSnapshots(), gateway.getIngest().getLastSequence("desk/job"))) {
             assertThatThrownBy(() -> simulation.runUntilComplete(read, TIMEOUT))
                     .extracting(failure -> LockstepException.from(failure).getCode())
                     .isEqualTo(ErrorCode.UNAVAILABLE);

@@ -262,7 +262,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         } else if (message instanceof Message.Subscribe subscribe) {
             state = State.STREAMING;
             runWhenDone(
-                    context.gateway().fetchStrictSnapshot(),
+                    context.gateway().fetchConfirmedSnapshot(),
                     strict -> BinaryFeedSink.subscribe(this, strict, subscribe));
         } else {
             if (requests == null) {

@@ -56,7 +56,7 @@ record SubscribeEndpoint(ConnectionContext context) {
         Cursor cursor = cursorText == null
                 ? null
                 : Cursor.parseText(lastEventId.isEmpty() ? "after" : "Last-Event-ID", cursorText);
-        Snapshot strict = context.gateway().fetchStrictSnapshot().join();
+        Snapshot strict = context.gateway().fetchConfirmedSnapshot().join();
         Catalog catalog = strict.catalog();
         principal.checkCredentials(catalog, context.gateway());
         if (cursor != null) {

@@ -130,7 +130,7 @@ public final class IngestService {
     /** Returns a producer's last applied sequence number, or 0, linearizably. Thread-safe. */
     public CompletableFuture<Long> getLastSequence(String producerId) {
         return EventLoopCalls.callOnEventLoop(
-                environment, () -> sequencer.getProducer(producerId, 0, 0).thenApply(ProducerHistory::lastSequence));
+                environment, () -> sequencer.getProducer(producerId, 0, 0).thenCompose(history -> sequencer.confirmPrimary().thenApply(_ -> history.lastSequence())));
     }
 
     /** Returns the retained entry with which a producer applied sequence, if any. Thread-safe. */
