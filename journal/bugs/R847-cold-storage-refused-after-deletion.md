@@ -1,6 +1,6 @@
 # R847: Cold storage cannot be turned on again after its objects were deleted
 
-**Found by** an independent model-run test of the fixes to archives.
+**Found by** an independent model-run test of the fixes to archives. **Not fixed.**
 
 **Cause.** The sequencers keep the first claim, by which the log nodes tell their location from an empty mount point (L543).
 
@@ -8,4 +8,4 @@
 
 Forgetting the claim when the log nodes run without the option was rejected, since one start with a mistake in the options would disable that check.
 
-**Tests.** `ArchiveBindingTest.usesEmptiedColdStorageOnceItHasTheNamedObject`.
+**Tests.** `ArchiveBindingTest.usesEmptiedColdStorageOnceItHasTheNamedObject` has the remedy, and `usesNewColdStorageAfterItWasTurnedOff` is expected to fail.

@@ -45,8 +45,7 @@ record ArchiveBinder(
         }
         if (needsId) {
             archive.createIdentity(new ArchiveIdentity(
-                    cluster.createRandom().nextLong(1, Long.MAX_VALUE),
-                    hasEarlierContinuousBase(archive)));
+                    cluster.createRandom().nextLong(1, Long.MAX_VALUE), hasEarlierContinuousBase(archive)));
             archive = location.withCurrentId();
         }
         ArchiveBinding next = archive.getBinding();

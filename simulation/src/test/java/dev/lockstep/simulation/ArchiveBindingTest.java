@@ -17,6 +17,7 @@ import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
 import dev.lockstep.storage.LeaseTable;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
@@ -298,6 +299,20 @@ class ArchiveBindingTest extends ArchiveFixture {
         simulation.runFor(Duration.ofSeconds(4));
 
         assertThat(listColdOutages()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "R847", failure = "(?s)the outages of the new location.*lacks this cluster's objects")
+    void usesNewColdStorageAfterItWasTurnedOff() {
+        cluster.enableColdStorage(store, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(5));
+        cluster.disableColdStorage();
+        simulation.runFor(Duration.ofSeconds(5));
+
+        cluster.enableColdStorage(otherStore, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listColdOutages()).as("the outages of the new location").isEmpty();
     }
 
     private List<String> listColdOutages() {

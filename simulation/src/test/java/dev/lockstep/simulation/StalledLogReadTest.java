@@ -56,7 +56,11 @@ class StalledLogReadTest extends ArchiveFixture {
 
         promoteStandby(standby, null);
 
-        for (CompletableFuture<?> read : List.of(gateway.fetchCatalog(), gateway.fetchConfirmedSnapshot(), snapshots.listSnapshots(), gateway.getIngest().getLastSequence("desk/job"))) {
+        for (CompletableFuture<?> read : List.of(
+                gateway.fetchCatalog(),
+                gateway.fetchConfirmedSnapshot(),
+                snapshots.listSnapshots(),
+                gateway.getIngest().getLastSequence("desk/job"))) {
             assertThatThrownBy(() -> simulation.runUntilComplete(read, TIMEOUT))
                     .extracting(failure -> LockstepException.from(failure).getCode())
                     .isEqualTo(ErrorCode.UNAVAILABLE);

@@ -11,7 +11,6 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.ProducerEpoch;
-import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.SequencerClient;
@@ -130,7 +129,10 @@ public final class IngestService {
     /** Returns a producer's last applied sequence number, or 0, linearizably. Thread-safe. */
     public CompletableFuture<Long> getLastSequence(String producerId) {
         return EventLoopCalls.callOnEventLoop(
-                environment, () -> sequencer.getProducer(producerId, 0, 0).thenCompose(history -> sequencer.confirmPrimary().thenApply(_ -> history.lastSequence())));
+                environment,
+                () -> sequencer
+                        .getProducer(producerId, 0, 0)
+                        .thenCompose(history -> sequencer.confirmPrimary().thenApply(_ -> history.lastSequence())));
     }
 
     /** Returns the retained entry with which a producer applied sequence, if any. Thread-safe. */

@@ -110,7 +110,15 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public void enableColdStorage(SimulatedArchiveStore store, Duration minAge, Duration deletionDelay) {
-        coldSettingsFactory = machine -> new ColdStorageSettings(store.getLocation(machine), minAge, deletionDelay);
+        restartLogNodes(machine -> new ColdStorageSettings(store.getLocation(machine), minAge, deletionDelay));
+    }
+
+    public void disableColdStorage() {
+        restartLogNodes(_ -> null);
+    }
+
+    private void restartLogNodes(Function<Environment, @Nullable ColdStorageSettings> settingsFactory) {
+        coldSettingsFactory = settingsFactory;
         getNodes(NodeRole.LOG).forEach(SimulatedNode::kill);
         getNodes(NodeRole.LOG).forEach(SimulatedNode::start);
     }
