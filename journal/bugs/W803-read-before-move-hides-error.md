@@ -6,6 +6,8 @@
 
 **Fix.** That state is looked up, and its error is reported.
 
+That caused [R954](R954-read-before-move-waits-for-former-pool.md).
+
 **Not done.** Evaluating the whole query before the filter would need no state, but would refuse a lookup in any large view with arithmetic. So a timestamp that no pool computed, or whose pool is gone, is still read like a plain view: the rows are right, and only
 the error of a row outside the filter is missing.
 

@@ -51,6 +51,19 @@ class HttpReconnectTest {
     }
 
     @Test
+    void endsAFeedWithoutACursorWhoseNameAnotherViewInErrorHasTaken() throws IOException {
+        cluster.administrator.execute(
+                "CREATE MATERIALIZED VIEW %s_other AS SELECT 2 / id FROM %s".formatted(view, table));
+        TestHttpClient resuming = openFeedWithoutCursor();
+        cluster.administrator.execute(
+                "DROP MATERIALIZED VIEW %1$s; ALTER MATERIALIZED VIEW %1$s_other RENAME TO %1$s".formatted(view));
+        cluster.administrator.execute("DELETE FROM %1$s; INSERT INTO %1$s VALUES (9, 1)".formatted(table));
+
+        assertThat(resuming.get("/v1/subscribe?max_snapshot_rows=0&views=" + view).body())
+                .contains("view_dropped");
+    }
+
+    @Test
     void sendsASnapshotToAFeedWithoutACursorWhoseViewIsRebuilt() throws IOException {
         TestHttpClient resuming = openFeedWithoutCursor();
         Gateway gateway = cluster.gateways.getFirst();

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.query.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.ErrorCode;
@@ -172,6 +173,24 @@ class PoolFeedTest {
         assertThat(sink.rowsByViewName.get("risk_count"))
                 .as("the resumed feed has the write")
                 .isEqualTo(Map.of(List.of(2L), 1L));
+    }
+
+    @Test
+    void readsBeforeAMoveWithoutWaitingForAFormerPoolThatIsDown() {
+        long timestamp = cluster.gateway.getPublishedTimestamp();
+        cluster.runStatement("ALTER MATERIALIZED VIEW risk_count SET (pool = 'default')");
+        cluster.runSeconds(5);
+        cluster.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::kill);
+        for (SimulatedNode gateway : cluster.engine.getCluster().getNodes(NodeRole.GATEWAY)) {
+            gateway.kill();
+            gateway.start();
+        }
+        cluster.waitForGateway();
+        Snapshot snapshot = cluster.waitFor(cluster.gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
+
+        var isFreed = cluster.gateway.hasFreedRows(snapshot, snapshot.catalog().getRelation("risk_count").id());
+        cluster.runSeconds(1);
+        assertThat(isFreed).isCompletedWithValue(true);
     }
 
     private long getOutageMillis(List<String> viewNames) {

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** The errors that views had before they moved. A read must report them, although its filter might avoid the row. Confined to the event loop. */
 record FormerErrors(PoolReaders pools) {
-    /** Returns the view's state if it has moved since the snapshot, and a row kept it in error then. A pool that was removed has no states. */
+    /** Returns the view's state if it has moved since the snapshot, and a row kept it in error then. A pool that has published nothing to this gateway may be gone, and is not awaited. */
     CompletableFuture<Optional<ViewState>> findError(Snapshot snapshot, int viewId) {
         List<ViewPlacement.Move> moves = snapshot.catalog().getPlacement(viewId).moves();
         if (!snapshot.isAsOf() || moves.isEmpty()) {
@@ -40,6 +40,9 @@ record FormerErrors(PoolReaders pools) {
     }
 
     private CompletableFuture<Optional<ViewState>> findState(String pool, Snapshot snapshot, int viewId) {
+        if (pools.openReader(pool).timeline().getPublishedTimestamp() == 0) {
+            return completedFuture(Optional.empty());
+        }
         return pools.hasComputed(pool, snapshot)
                 .thenCompose(isComputed -> isComputed
                         ? pools.openReader(pool)

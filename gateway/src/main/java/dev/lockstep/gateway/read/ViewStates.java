@@ -50,6 +50,7 @@ public final class ViewStates {
                     // error.
                     FailureCause failure = timeline.getFailedViews().get(viewId);
                     if (failure != null
+                            && state.isActive()
                             && state.error() == null
                             && failure.id() != 0
                             && failure.timestamp() <= timestamp) {
@@ -72,9 +73,9 @@ public final class ViewStates {
             long activationVersion, long namingVersion, int viewId, long timestamp) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
-                .thenApply(state -> new ViewState(
-                        state.isViewActive(viewId, activationVersion) && namingVersion <= state.latestCatalogVersion(),
-                        state.findError(viewId)));
+                .thenApply(state -> namingVersion > state.latestCatalogVersion()
+                        ? new ViewState(false, null)
+                        : new ViewState(state.isViewActive(viewId, activationVersion), state.findError(viewId)));
     }
 
     /** Returns whether a catalog version is active at timestamp and no view is postponed, once that is published. */
