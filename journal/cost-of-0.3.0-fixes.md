@@ -1,16 +1,36 @@
 # The cost of the fixes in 0.3.0
 
-The peak and compute benchmarks have not been compared with 0.2.0 yet. These costs are known from the changes, and are unmeasured unless a figure is given.
+Three alternating runs of 275f6512 (0.2.0) and eb8526e1 on a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host. Every check held, and every run sustained 300,000 transactions/s.
+
+```
+bin/lockstep bench --scale 1 --duration 60s
+bin/lockstep bench --scale 1 --compute-only --threads 8 --transactions-per-timestamp 15000
+```
+
+| Figure | 0.2.0 | eb8526e1 |
+|---|---|---|
+| Cores at the peak | 9.93, 8.37, 9.41 | 8.66, 9.46, 9.33 |
+| Those of the workers | 6.23, 5.69, 6.37 | 5.80, 6.38, 6.29 |
+| Visible p50, ms | 58, 51, 55 | 61, 58, 52 |
+| Visible p99, ms | 140, 286, 157 | **1,049**, 277, 153 |
+| Acknowledgment p99, ms | 87, 206, 94 | 825, 204, 100 |
+| Compute only, million transactions/s | 1.10, 1.22, 1.19 | 1.08, 1.11, 1.10 |
+
+The peak's cores are unchanged. The compute benchmark's median is 7.5% lower, just below 0.2.0's range; the cause was not looked for. No run of either build met the p99 goal of 100 ms, and one of eb8526e1 missed the promise of 1 s.
+Its delay preceded the acknowledgment, as in the slow runs of both builds, which suggests the host's disk. That is unconfirmed, and three runs cannot rule out a worse tail.
+
+These costs are known from the changes, and are unmeasured unless a figure is given.
 
 | Area | Cost |
 |---|---|
 | Writes | Concurrent DDL causes more `40001` and `unavailable`. The event loop checks each HTTP or Java segment's tables once more. An upsert from its own table is evaluated on the gateway: 13.8 s instead of 3.1 s for 3.2 million rows, in one run each on a busy machine. |
 | DDL | A change of a table, grant or connector no longer shares a timestamp with input. `DROP NOT NULL` waits for the backfills of its views' pools. |
-| Queries | `Parse` of a strict query takes a quorum read. Some as-of joins compare all rows of a key. Transactions that read one snapshot each count its catalog. |
+| Queries | `Parse` of a strict query takes a quorum read. Some as-of joins compare all rows of a key. Transactions and held cursors that read one snapshot each count its whole catalog. |
 | Indexes | An `UPDATE` of a table without a primary key indexes up to 8,192 rows again for each changed chunk. |
 | Pools | A lagging pool takes smaller steps. After the upgrade, each step hashes up to 130,000 cells on each shard until all tables have been read. |
+| Rescaling and replacements | An open `READ ONLY` block delays a switch by up to 10 minutes, while both layouts run. A replacement counts every text of its deltas, so it gets `54000` sooner. |
 | Joins and recursions | A bulk load of a join over uncached runs delays its pool instead of suspending the view. A recursion at its limit can hold twice the limit's rows for a timestamp. |
-| Archives | Each written object costs one more read, so a synchronous commit two or three. In that mode a snapshot takes as long as a base. `promote` first copies missing snapshots. |
+| Archives | Each written object costs one more read, so a synchronous commit two or three. In that mode a snapshot takes as long as a base, and each login, prepared statement and catalog read takes 100 to 200 ms. A standby that restarts as a whole refuses bounded reads until its next import. `promote` first copies missing snapshots. |
 | Cold storage | It keeps a day of deleted data, and each log node reads all manifests after a start. |
-| Connectors | A Debezium source decodes every key, and opens a transaction only once each partition is read past it. A Kafka sink describes its topic every second. |
+| Connectors | A Debezium source decodes every key, and opens a transaction only once each partition is read past it. Those of 0.2.0 wait for one `ALTER SOURCE`. A Kafka sink describes its topic and lists its end offsets every second. |
 | Formats | Raft files 9, catalog 6, semantics 5, binding revision 5, commit conditions 4, plan state 5, topology 7, archive objects 2, tokens 2, handshake 4, client protocol 5 |

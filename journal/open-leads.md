@@ -4,36 +4,34 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 
 ## May lose data or answer wrongly
 
-- Debezium rounds silently after the upstream widens a numeric's scale (seen: 1.2345 became 1.23), which the PostgreSQL source refuses.
-- Debezium with added partitions: an incremental row in the new one can apply before earlier changes in the old one.
-- Debezium sources of 0.2.0 count as confirmed, so W425, W426 and L523 stay silent for them.
-- A Java feed without a cursor checks only that its view ids exist, so after two views swap names it can take the other's snapshot.
-- `string_agg` and `ARRAY(...)` lose the order of a `VALUES` that is read through `WITH` or a plain view (seen).
-- An `EXTENSION` join in a pool that skips timestamps reads a table that is ahead (`TableSide`).
-- W582 on a replica that lags at the adoption, or on a standby with a smaller heap.
-- A `NOT NULL` added column whose default uses `now()` and evaluates to NULL stores NULL for an insert that precedes the column (`ChangeList.padRows`).
-- Under an inherited `AS OF`, a table that 0.2.0 both renamed and rewrote is not recognized as the copied one's successor.
-- `RandomQueryTest` fails at seed 513, also on 0.2.0 (seen). An ad hoc `LIMIT` probably skips a failing row beyond the limit.
-- Two pools of a standby can share a generation (`PoolHistory`).
-- Every local promotion resets the administrator's password to the cluster's `password` file.
+- One `ALTER TABLE` applies its actions on one column in their written order, and PostgreSQL by passes: `SET DEFAULT 3, DROP DEFAULT` leaves 3 there and none here (seen).
+- A copy followed by `SET (retention)` expires a row that was inserted after the copy.
+- A change stream acknowledges an insert whose `now()` default overflows or is NULL in a `NOT NULL` column, and stores an error.
+- DDL between `Parse` and `Execute` of an unnamed statement leaves its parameters with their earlier types.
+- `SUBSCRIBE` in a block omits the block's own writes.
+- Within a minute after the upgrade, an inherited `AS OF` misses a table that 0.2.0 renamed and rewrote (L882). Within 10 minutes, a replay can get `SEQUENCE_CONFLICT` for what 0.2.0 wrote with a long replaced default (W821).
+- `TableChecksum` covers neither the exact sums of overflowed cells nor `lockstep.missed_updates`. A feed or sink that leaves a damaged pool before the comparison ends probably keeps the wrong rows.
+- If only its progress topic loses idle records, a Kafka sink continues without a snapshot. Aborted records that refill a data topic's lost tail pass `SinkTopics.endsAtOffsets`.
+- A `RESUME` or promotion whose upstream lacks a column fails the PostgreSQL source, but leaves its tables available (`InitialSnapshot.copyTables`).
+- A `float` of Connect's JSON reaches `double precision` by its shortest text, and an Avro one exactly (seen).
+
+## May halt a node
+
+- `KeylessTable.listTimeRanges` has a heap object for each chunk, and `ChunkPartCache` weighs a part at about a fifth of its heap. An `UPDATE` of 3 million one-row chunks was stopped after 6 minutes (seen).
+- Each `CrossingLog` has its own uncounted `BlockCodec`: 0.9 MB for each time-window view (seen).
 
 ## Needless refusals and stops
 
-- Under `REPEATABLE READ`, `INSERT ... SELECT` from a plain view of constants gets `0A000`; 0.2.0 commits it.
-- R405's fix can put a healthy view of 0.2.0 in error, by `NULL AND 1/0` in another alternative.
-- Two `CREATE TABLE ... AS`, of which only the first has `AS OF`, with a `DROP TABLE` of both sources, get a `40001` that no retry ends.
-- A Java replay with the same content gets `OUTCOME_UNKNOWN` after a rewrite of a column that it sets.
-- `CREATE SNAPSHOT s; COMMIT; SELECT 1/0` in one simple query gets `22012` instead of `40003`.
-- A new Debezium source stops at a delete under `REPLICA IDENTITY FULL`, or at an insert and delete of one key in a transaction, until `replica_identity_confirmed` (seen).
+- A block that has inserted a row gets a false `40001` if another session adds a column and changes its default, and the block then filters by it.
+- A Debezium source needs `replica_identity_confirmed` for an insert and delete of one key in a transaction, and for a delete with a whole old row whose key is 0, its default or without a schema.
+- One blocking snapshot of Debezium was a gap twice (seen once; `SnapshotTracker.isCurrentRow`).
+- An upstream crash during frequent automatic snapshots was a false gap, although slots were free (seen once; perhaps in `PostgresSource.saveDivergence`, before the marker slot exists).
 - With a heap of 1 GB, up to 15 of 60 filtered feeds that began in an error were closed without a resumable cursor (seen).
-- A sequencer with a full disk starts another retry loop with each snapshot (seen). On a log disk that something else has filled, `DROP TABLE` frees nothing (seen).
-- A standby that is upgraded and promoted may keep 0.2.0's continuous bases forever. A corrupt newest segment may stop the continuous archive.
-- A Kafka source with an idle partition whose last record has expired may stop at a gap after a switchover.
-- `cluster start --node-option certificates=...` had not returned after 3 minutes (seen). `lockstep demo` prints "Some checks failed" after SIGTERM (seen).
+- A replica with a smaller heap that lags at a replacement's adoption has the replaced views rebuilt, although its peer has computed their deltas (seen).
+- After `demote`, `--standby-password` applies only from the next catalog change (seen once). A corrupt base that is the only one blocks even `promote --without-snapshots`.
+- R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.
 
-## Fixes that no independent test has tried
+## Fixes that no independent test has run
 
-L407, L408, L417, L524, W424, W428 to W430, W432, W528, W530, S400 to S402, S404, H402, H404, H405, H412 to H415, H417, R281, R400 and R410; the comparison of pools after an upgrade;
-and the fixes of the finds from 560 on, apart from R560, R563 and those of the connectors.
-
-T404's restored tests lack the reloads of 30,000 rows and the connected `VACUUM FULL` under `FOR ALL TABLES`, and `ATTACH` with `INSERT` in one transaction. The directories that H402, H404 and H412 halt have no fixture.
+L407, L524, L577, L772, L778, W424, W428 to W430, W432, W528, W530, W596, W775, S404, H414, H417, R281 on a primary, R578, R595, R777 and R779, and L543's empty mount point.
+Nobody has tested SASL, Debezium with Avro, or the Java client over TLS.

@@ -59,7 +59,8 @@ class HttpReconnectTest {
                 "DROP MATERIALIZED VIEW %1$s; ALTER MATERIALIZED VIEW %1$s_other RENAME TO %1$s".formatted(view));
         cluster.administrator.execute("DELETE FROM %1$s; INSERT INTO %1$s VALUES (9, 1)".formatted(table));
 
-        assertThat(resuming.get("/v1/subscribe?max_snapshot_rows=0&views=" + view).body())
+        assertThat(resuming.get("/v1/subscribe?max_snapshot_rows=0&views=" + view)
+                        .body())
                 .contains("view_dropped");
     }
 

@@ -1,11 +1,11 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.query.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Pools;
 import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.Snapshot;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
@@ -188,7 +188,8 @@ class PoolFeedTest {
         cluster.waitForGateway();
         Snapshot snapshot = cluster.waitFor(cluster.gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
 
-        var isFreed = cluster.gateway.hasFreedRows(snapshot, snapshot.catalog().getRelation("risk_count").id());
+        var isFreed = cluster.gateway.hasFreedRows(
+                snapshot, snapshot.catalog().getRelation("risk_count").id());
         cluster.runSeconds(1);
         assertThat(isFreed).isCompletedWithValue(true);
     }
