@@ -11,6 +11,7 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reads of a block whose timestamp becomes older than the undo logs. */
@@ -117,6 +119,33 @@ class HeldTimestampTest {
         cluster.runSeconds(80);
         assertThat(cluster.readRows(second, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
         assertThat(cluster.readRows(second, "total")).isEqualTo(FIRST_TOTAL);
+    }
+
+    /** The gateway is paused, so that a new leader hears from the workers first. */
+    @ParameterizedTest
+    @CsvSource({"false, 15", "true, 1"})
+    void holdsTimestampWhileAGrowthWaitsThroughAFault(boolean restartsLeader, int pauseSeconds) {
+        Snapshot snapshot = acquireSnapshot();
+        cluster.gateway.holdSnapshot(snapshot);
+        cluster.writeRow("accounts", 1, 400);
+        cluster.runSeconds(15);
+        cluster.engine.getCluster().addNode(NodeRole.WORKER, Pools.DEFAULT);
+        cluster.runSeconds(10);
+        assertThat(getStatus().isRescalingHeld()).isTrue();
+
+        List<SimulatedNode> gateways = cluster.engine.getCluster().getNodes(NodeRole.GATEWAY);
+        gateways.forEach(SimulatedNode::pause);
+        if (restartsLeader) {
+            cluster.engine.getCluster().getNodes(NodeRole.SEQUENCER).forEach(SimulatedNode::kill);
+            cluster.engine.getCluster().getNodes(NodeRole.SEQUENCER).forEach(SimulatedNode::start);
+            getStatus();
+        }
+        cluster.runSeconds(pauseSeconds);
+        gateways.forEach(SimulatedNode::resume);
+        cluster.runSeconds(10);
+
+        assertThat(getStatus().isRescalingHeld()).isTrue();
+        assertThat(cluster.readRows(snapshot, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
     }
 
     @Test

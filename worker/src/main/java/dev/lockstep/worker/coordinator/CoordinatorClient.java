@@ -122,7 +122,7 @@ public final class CoordinatorClient {
         return getTopology(knownVersion, published, 0);
     }
 
-    /** Also asks that a rescaling keeps {@code heldTimestamp} readable, unless that is 0. The request expires within seconds. */
+    /** Also asks that a rescaling keeps {@code heldTimestamp} readable, unless that is 0. The request expires after 30 s. */
     public CompletableFuture<TopologyUpdate> getTopology(long knownVersion, OutputSeal published, long heldTimestamp) {
         return callLeader(GET_TOPOLOGY, new TopologyRequest(pool, knownVersion, published, heldTimestamp));
     }

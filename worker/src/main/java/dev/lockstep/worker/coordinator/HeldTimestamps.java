@@ -9,7 +9,8 @@ import java.util.Map;
 
 /** The oldest timestamp that each gateway keeps readable, as for a read-only block. Every request for the topology repeats it. */
 final class HeldTimestamps {
-    private static final long REPORT_VALIDITY_MILLIS = 5_000;
+    /** The duration of a shard's lease, so that a rescaling tolerates the same pause of a gateway. */
+    private static final long REPORT_VALIDITY_MILLIS = 30_000;
     /** A gateway leases a held timestamp within this time, so a younger one needs no lease yet. */
     private static final long MAX_UNLEASED_AGE_MILLIS = StateStore.HISTORY_MILLIS - 20_000;
 

@@ -44,6 +44,9 @@ final class Rescaler {
     private final HeldTimestamps heldTimestamps;
 
     private long verifiedGeneration;
+    /** When this node last found no pending layout, and so could plan one. */
+    private long plannedMillis = Long.MIN_VALUE;
+
     private long heldGeneration;
     private long heldSinceMillis;
     private long observedGeneration;
@@ -78,6 +81,7 @@ final class Rescaler {
             return getObservedMillis(retiring) < RETIRING_MILLIS ? topology : topology.withLayouts(serving, null, null);
         }
         if (pending == null) {
+            plannedMillis = clock.getMonotonicMillis();
             retryStragglers(topology, serving);
             return topology.withLayouts(serving, planLayout(topology, serving), null);
         }
@@ -282,6 +286,10 @@ final class Rescaler {
 
     /** The undo logs of {@code pending} begin at its checkpoint, so only the serving layout can read an earlier timestamp. */
     private boolean awaitsHeldTimestamp(Layout pending) {
+        if (!health.hasObservedSince(plannedMillis) && !health.hasObservedFailureTimeout()) {
+            // The gateways have reported their holds to an earlier leader.
+            return true;
+        }
         if (health.getReplicas(pending).allMatch(heldTimestamps::areRetainedBy)) {
             return false;
         }

@@ -154,7 +154,17 @@ final class WorkerHealth {
     }
 
     boolean isDead(Address worker) {
-        return !recentWorkers.containsKey(worker) && lastRefreshMillis - observedSinceMillis > failureTimeoutMillis;
+        return !recentWorkers.containsKey(worker) && hasObservedFailureTimeout();
+    }
+
+    /** Returns whether this node has led without a gap for long enough that every live node has reported. */
+    boolean hasObservedFailureTimeout() {
+        return lastRefreshMillis - observedSinceMillis > failureTimeoutMillis;
+    }
+
+    /** Returns whether this node has led without a gap since {@code millis}. */
+    boolean hasObservedSince(long millis) {
+        return observedSinceMillis <= millis;
     }
 
     boolean isStraggler(Address worker) {
