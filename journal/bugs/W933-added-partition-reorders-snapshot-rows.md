@@ -7,7 +7,7 @@ opposite one: a delayed or repeated row in the old partition was applied after i
 
 **Cause.** A row was compared only with the changes of its own partition.
 
-**Fix.** `AddedPartitions`: once a topic has more partitions than at the source's first start, a row is also compared with the partition that the default partitioner now gives its key. A row that is late there is a gap,
+**Fix.** `AddedPartitions`: once [added partitions have moved a key](R990-added-partition-is-false-gap.md), a row is also compared with the partition that the default partitioner now gives its key. A row that is late there is a gap,
 and is then omitted. Nothing says whether that partition's later changes include the key.
 
 **A wrong guess.** One gap for each number of partitions would have omitted rows silently for good under another partitioner. A gap covers only the rows before it.

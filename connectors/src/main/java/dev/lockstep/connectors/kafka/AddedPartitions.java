@@ -2,6 +2,7 @@ package dev.lockstep.connectors.kafka;
 
 import com.google.common.collect.ListMultimap;
 import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
+import dev.lockstep.connectors.kafka.format.DebeziumChange;
 import dev.lockstep.connectors.source.SourceState;
 import java.util.List;
 import org.apache.kafka.common.utils.Utils;
@@ -16,20 +17,42 @@ record AddedPartitions(
         OpenPositions positions,
         AppliedChanges appliedChanges,
         ListMultimap<String, PartitionQueue> tableQueues) {
-    /** Precedes a topic's name in the position that is its number of partitions at the source's first start. */
-    private static final String FIRST_COUNT_PREFIX = "first partition count of ";
+    /** These precede a topic's name in the positions that are its number of partitions, and that before the last addition or 0. */
+    private static final String COUNT_PREFIX = "partition count of ";
+
+    private static final String PREVIOUS_COUNT_PREFIX = "previous partition count of ";
+
+    /** Precedes a topic's name in the position that is the number of partitions with which a key was last seen to have moved. */
+    private static final String USED_COUNT_PREFIX = "used partition count of ";
 
     /** Precedes a topic's name in the position that is the time of its last change before its last gap of this kind, in microseconds. */
     private static final String GAP_TIME_PREFIX = "late row time in ";
 
-    /** Commits the numbers of partitions, unless an earlier start has. */
-    void recordFirstCounts() {
+    /** Commits the numbers of partitions that have changed. */
+    void recordCounts() {
         for (String topic : tableQueues.keySet()) {
-            if (positions.getPosition(FIRST_COUNT_PREFIX + topic) == 0) {
+            long savedCount = positions.getPosition(COUNT_PREFIX + topic);
+            if (savedCount != tableQueues.get(topic).size()) {
+                positions.putPosition(PREVIOUS_COUNT_PREFIX + topic, savedCount);
                 positions.putPosition(
-                        FIRST_COUNT_PREFIX + topic, tableQueues.get(topic).size());
+                        COUNT_PREFIX + topic, tableQueues.get(topic).size());
                 positions.commitTransaction();
             }
+        }
+    }
+
+    /** Notes an applied change of queue. The producer uses added partitions only after a refresh of its metadata, which a moved key shows. */
+    void addChange(PartitionQueue queue, DebeziumChange change) {
+        String topic = queue.getTopic();
+        int partitionIndex = queue.getCursor().getPartition().partition();
+        int partitionCount = tableQueues.get(topic).size();
+        long previousCount = positions.getPosition(PREVIOUS_COUNT_PREFIX + topic);
+        byte[] key = change.recordKey();
+        if (key != null
+                && previousCount != 0
+                && computePartition(key, partitionCount) == partitionIndex
+                && computePartition(key, previousCount) != partitionIndex) {
+            positions.raisePosition(USED_COUNT_PREFIX + topic, partitionCount);
         }
     }
 
@@ -41,14 +64,17 @@ record AddedPartitions(
         String topic = queue.getTopic();
         List<PartitionQueue> queues = tableQueues.get(topic);
         byte[] key = row.change().recordKey();
-        if (key == null || queues.size() == positions.getPosition(FIRST_COUNT_PREFIX + topic)) {
+        long usedCount = positions.getPosition(USED_COUNT_PREFIX + topic);
+        if (key == null || usedCount == 0) {
             return false;
         }
-        // This is the producer's default partitioner.
-        int currentIndex = Utils.toPositive(Utils.murmur2(key)) % queues.size();
-        boolean isLate = queues.stream()
-                .anyMatch(other -> other.getCursor().getPartition().partition() == currentIndex
-                        && appliedChanges.hasChangeAfter(other, row));
+        long currentIndex = computePartition(key, usedCount);
+        // A row can be the first record with a newer number of partitions.
+        boolean isLate = computePartition(key, queues.size())
+                        != queue.getCursor().getPartition().partition()
+                && queues.stream()
+                        .anyMatch(other -> other.getCursor().getPartition().partition() == currentIndex
+                                && appliedChanges.hasChangeAfter(other, row));
         if (isLate
                 && AppliedChanges.getTimeMicros(row.change(), row.recordMillis())
                         > positions.getPosition(GAP_TIME_PREFIX + topic)) {
@@ -64,5 +90,10 @@ record AddedPartitions(
                     () -> positions.putPosition(GAP_TIME_PREFIX + topic, gapMicros));
         }
         return isLate;
+    }
+
+    /** This is the producer's default partitioner. */
+    private static long computePartition(byte[] key, long partitionCount) {
+        return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
     }
 }

@@ -149,7 +149,7 @@ final class TransactionAssembler implements RecordHandler {
                         transactionTopic);
             }
         }
-        addedPartitions.recordFirstCounts();
+        addedPartitions.recordCounts();
     }
 
     @Override
@@ -380,6 +380,7 @@ final class TransactionAssembler implements RecordHandler {
         }
         applyEvent(queue, change.change());
         appliedChanges.addChange(queue, change, commit);
+        addedPartitions.addChange(queue, change.change());
     }
 
     /** The progress of a resumed transaction cannot be saved, so that is never split. */

@@ -302,14 +302,14 @@ final class DebeziumHistory {
     /** Returns the key of a row of table a that the added partition has moved. */
     private Optional<String> findMovedKey() {
         return IntStream.range(0, KEY_COUNT)
-                .filter(id -> computeNewPartition(id) != id % PARTITION_COUNT)
+                .filter(id -> computePartition(id, PARTITION_COUNT + 1) != computePartition(id, PARTITION_COUNT))
                 .mapToObj(id -> "a|" + id)
                 .filter(upstreamRows::containsKey)
                 .findFirst();
     }
 
-    private static int computeNewPartition(int id) {
-        return Utils.toPositive(Utils.murmur2(formatRecordKey(id).getBytes(UTF_8))) % (PARTITION_COUNT + 1);
+    private static int computePartition(int id, int partitionCount) {
+        return Utils.toPositive(Utils.murmur2(formatRecordKey(id).getBytes(UTF_8))) % partitionCount;
     }
 
     private static String formatRecordKey(int id) {
@@ -320,8 +320,8 @@ final class DebeziumHistory {
     private void addEvent(String key, String amount, String fields, String sourceFields) {
         String table = key.substring(0, 1);
         int id = Integer.parseInt(key.substring(2));
-        int partitionIndex = records.size() >= addedPartitionIndex && table.equals("a")
-                ? computeNewPartition(id)
+        int partitionIndex = variant == Variant.ADDED_PARTITION && table.equals("a")
+                ? computePartition(id, PARTITION_COUNT + (records.size() >= addedPartitionIndex ? 1 : 0))
                 : id % PARTITION_COUNT;
         addRecord(
                 new TopicPartition("p.s." + table, partitionIndex),

@@ -1,6 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -70,10 +71,7 @@ final class DebeziumReplayTest {
 
     @Test
     void reportsADelayedRowWhoseKeyHasMovedToAnAddedPartition() {
-        int id = IntStream.range(1, 100)
-                .filter(key -> Utils.toPositive(Utils.murmur2(("{\"id\":" + key + "}").getBytes(UTF_8))) % 3 == 2)
-                .findFirst()
-                .orElseThrow();
+        int id = findId(0, 2);
         try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
             source.addPartition();
             source.addRecords(List.of(
@@ -88,6 +86,40 @@ final class DebeziumReplayTest {
             source.fetchAllRecords();
             assertThat(source.queryRows()).containsExactly("a|0|1", "a|%d|2".formatted(id));
         }
+    }
+
+    /** The producer still uses two partitions, although the row's key would now have the partition of the later change. */
+    @Test
+    void appliesADelayedRowWhileNoKeyHasMoved() {
+        int rowId = findId(0, 1);
+        int changedId = findId(1, 1);
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addPartition();
+            source.addRecords(List.of(
+                    moveRecord(createChange(2, "u", 0), new TopicPartition("p.s.a", 1), changedId),
+                    createCommit(2, 1)));
+            source.fetchAllRecords();
+            source.addRecords(List.of(moveRecord(createIncrementalRow(PARTITION, 11), PARTITION, rowId)));
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows())
+                    .containsExactlyInAnyOrder("a|0|1", "a|%d|5".formatted(rowId), "a|%d|2".formatted(changedId));
+        }
+    }
+
+    /** The row has the amount of a transaction that Debezium has yet to stream. */
+    @Test
+    @KnownBug(id = "W991", failure = "the rows before the transaction")
+    void showsNoIncrementalRowThatIsNewerThanTheStream() {
+        List<String> rows = readRecords(List.of(
+                createChange(1, "u", 0),
+                createCommit(1, 1),
+                moveRecord(createIncrementalRow(PARTITION, 11), PARTITION, 0)));
+
+        assertThat(requireNonNullElse(rows, List.<String>of()))
+                .as("the rows before the transaction")
+                .doesNotContain("a|0|5");
     }
 
     @Test
@@ -124,6 +156,17 @@ final class DebeziumReplayTest {
                     .as("the failure after the lost position")
                     .isNotNull();
         }
+    }
+
+    /** Returns an id to which the default partitioner gives oldIndex of two partitions, and newIndex of three. */
+    private static int findId(int oldIndex, int newIndex) {
+        return IntStream.range(1, 1000)
+                .filter(id -> {
+                    int hash = Utils.toPositive(Utils.murmur2(("{\"id\":" + id + "}").getBytes(UTF_8)));
+                    return hash % 2 == oldIndex && hash % 3 == newIndex;
+                })
+                .findFirst()
+                .orElseThrow();
     }
 
     private static KafkaRecord moveRecord(KafkaRecord record, TopicPartition partition, int id) {
