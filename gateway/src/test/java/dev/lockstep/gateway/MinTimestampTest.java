@@ -53,6 +53,7 @@ class MinTimestampTest {
                 "%s; CREATE TABLE @_copy AS TABLE @; ROLLBACK",
                 "%s; INSERT INTO @ TABLE @ AS OF #",
                 "%s; SELECT count(*) FROM pg_views",
+                "%s; EXPLAIN TABLE @",
                 "TABLE @; %s; TABLE @"
             })
     void refusesACursorOfAnotherHistory(String script) {

@@ -319,11 +319,14 @@ final class SessionBinder {
 
     /** Returns a catalog that is as fresh as a read with {@code options} must be. With a freshness bound, that needs no sequencer. */
     Catalog fetchCatalog(ReadOptions options, long seenTimestamp) {
-        if (options.maxStalenessMillis() == null && options.getRequestedTimestamp() == 0) {
-            return waiter.await(backend.fetchCatalog(seenTimestamp));
+        boolean isBounded = options.maxStalenessMillis() != null;
+        if (isBounded || options.getRequestedTimestamp() != 0) {
+            waiter.await(backend.acquireSnapshot(options));
+            if (isBounded || seenTimestamp <= options.getRequestedTimestamp()) {
+                return backend.getCachedCatalog();
+            }
         }
-        waiter.await(backend.acquireSnapshot(options));
-        return backend.getCachedCatalog();
+        return waiter.await(backend.fetchCatalog(seenTimestamp));
     }
 
     /** Sets the min_timestamp of the current request, if that has one beside the session's. */

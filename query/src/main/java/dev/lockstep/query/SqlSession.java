@@ -84,6 +84,7 @@ public final class SqlSession {
     private long lastReadTimestamp;
     private boolean isLastReadAsOf;
     private long seenTimestamp;
+    private long feedTimestamp;
 
     /** Whether the open transaction has created or dropped a named snapshot, which its failure does not undo. */
     private boolean hasChangedSnapshots;
@@ -182,12 +183,18 @@ public final class SqlSession {
                 .join();
     }
 
+    /** Like {@link #observeTimestamp}, for a feed's event, which may be newer than the snapshot of the open block. */
+    public void observeFeedTimestamp(long timestamp) {
+        feedTimestamp = Math.max(feedTimestamp, timestamp);
+        observeTimestamp(timestamp);
+    }
+
     /** Returns the timestamp below which no later read goes. */
     public long getSeenTimestamp() {
         return seenTimestamp;
     }
 
-    /** Keeps later reads at or above a timestamp that the connection has delivered by other means, such as a feed. */
+    /** Keeps later reads at or above a timestamp that the connection has delivered by other means. */
     public void observeTimestamp(long timestamp) {
         seenTimestamp = Math.max(seenTimestamp, timestamp);
     }
@@ -512,7 +519,9 @@ public final class SqlSession {
                 checkParameterTypes(prepared, snapshot);
             }
         } else if (!parsed.isWrite() && !(statement instanceof Statement.ChangeCatalog)) {
-            statement = snapshotBinder.rebindWithoutSnapshot(statement, ReadOptions.STRICT);
+            statement = binder.lastStatementNamesRelations()
+                    ? snapshotBinder.rebindWithoutSnapshot(statement, settings.getStrictReadOptions())
+                    : statement;
         }
         if (parsed.isWrite()
                 || statement instanceof Statement.ChangeCatalog
@@ -806,6 +815,13 @@ public final class SqlSession {
 
     private Snapshot acquireSnapshot(Select select, ReadOptions options) {
         Snapshot snapshot = openTransaction().acquireSnapshot(select, options);
+        if (!snapshot.isAsOf() && snapshot.timestamp() < feedTimestamp) {
+            throw LockstepException.format(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "the transaction reads timestamp=%d, but its feed has delivered timestamp=%d; run the query on another connection",
+                    snapshot.timestamp(),
+                    feedTimestamp);
+        }
         lastReadTimestamp = snapshot.timestamp();
         isLastReadAsOf = snapshot.isAsOf();
         if (status == TransactionStatus.IN_BLOCK && settings.isReadOnly()) {

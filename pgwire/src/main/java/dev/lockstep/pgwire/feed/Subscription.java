@@ -121,7 +121,7 @@ public final class Subscription implements RowCursor {
         pool.sweep();
         session.awaitRecentCatalog();
         FeedEvent event = events.takeEvent(session.getWaiter());
-        session.observeTimestamp(event.timestamp());
+        session.observeFeedTimestamp(event.timestamp());
         return event;
     }
 }
