@@ -6,6 +6,6 @@
 
 **Cause.** `Parse` took a parameter for the absence of `AS OF`, and checked the bound.
 
-**Fix.** It checks no bound for such a query.
+**Fix.** It checks no bound for such a query, and fetches the catalog from the sequencers; see [W958](W958-as-of-parameter-query-has-stale-types.md).
 
 **Test.** `StaleDescriptionTest.describesAQueryWithAnAsOfParameterWhileTheBoundIsExceeded`.

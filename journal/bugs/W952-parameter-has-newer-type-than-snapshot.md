@@ -6,6 +6,6 @@
 
 **Cause.** `Parse` uses the newest catalog, and the execution that of its timestamp. The types were compared only under `AS OF`.
 
-**Fix.** They are compared whenever the query is bound against an earlier catalog than the newest, also in a block. A difference is a retryable error.
+**Fix.** They are compared whenever the query is bound against an earlier catalog than it was described by ([R959](R959-prepared-query-conflicts-with-unrelated-ddl.md)), also in a block. A difference is a retryable error.
 
 **Test.** `StaleDescriptionTest.refusesAParameterThatWasConvertedByANewerDefinition`.

@@ -14,6 +14,7 @@ WITH v (part) AS (VALUES ('z'), ('a'), ('m')), w AS (SELECT upper(part) AS part 
 WITH s AS (SELECT n FROM generate_series(12, 8, -1) n) SELECT n % 2, string_agg(n::text, ',') FROM s GROUP BY 1;
 SELECT name, (WITH v (part) AS (VALUES ('z'), (name), ('m')) SELECT string_agg(part, '/') FROM v) FROM people;
 SELECT name, (SELECT string_agg(part, ',') FROM parts WHERE part <> name) FROM people;
+WITH v (part) AS (VALUES ('z'), ((SELECT min(name) FROM people)), ('m'), (CASE WHEN EXISTS (TABLE people) THEN 'b' END)) SELECT string_agg(part, ',') FROM v;
 SELECT string_agg(to_char(day, 'Dy'), ',') FROM days;
 
 INSERT INTO people VALUES (1, 'a', 900), (1, 'b', 100), (1, 'c', 500);

@@ -14,14 +14,19 @@ import org.jspecify.annotations.Nullable;
  * A statement with its parameter types and result columns. It is bound again for each execution.
  *
  * @param declaredTypes the types that the client gave; a missing or UNKNOWN one was inferred
+ * @param catalogVersion the newest version by which the types may have been inferred
  */
 public record PreparedStatement(
-        ParsedStatement parsed, List<DataType> declaredTypes, List<DataType> parameterTypes, List<Column> columns) {
+        ParsedStatement parsed,
+        List<DataType> declaredTypes,
+        List<DataType> parameterTypes,
+        List<Column> columns,
+        long catalogVersion) {
     /** PostgreSQL's error message for a statement whose result columns DDL has changed. */
     public static final String CHANGED_RESULT_MESSAGE = "cached plan must not change result type";
 
     public PreparedStatement(ParsedStatement parsed, List<DataType> parameterTypes, List<Column> columns) {
-        this(parsed, parameterTypes, parameterTypes, columns);
+        this(parsed, parameterTypes, parameterTypes, columns, 0);
     }
 
     /** Describes a parameter to which {@code catalog} gives another type than its value was converted to, or returns null. */

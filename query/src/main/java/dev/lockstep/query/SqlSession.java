@@ -219,7 +219,11 @@ public final class SqlSession {
                 description = describeStatement(parsed, declaredTypes);
             }
             return new PreparedStatement(
-                    parsed, declaredTypes, description.parameterTypes(), description.resultColumns());
+                    parsed,
+                    declaredTypes,
+                    description.parameterTypes(),
+                    description.resultColumns(),
+                    backend.getCachedCatalog().getVersion());
         };
         return isPlainRollback(parsed) ? runWithoutTimeout(describer) : runPreparation(describer);
     }
@@ -233,11 +237,8 @@ public final class SqlSession {
 
     /** Returns a catalog that is as fresh as the statement's execution requires. A freshness bound does not apply to AS OF. */
     private Catalog fetchExecutionCatalog(ParsedStatement parsed) {
-        if (parsed.isQuery() && !binder.hasAsOfParameter(parsed)) {
-            return binder.fetchCatalog(settings.getReadOptions(seenTimestamp), 0);
-        }
-        return parsed.isQuery() && !settings.readsStrictly()
-                ? backend.getCachedCatalog()
+        return parsed.isQuery() && !binder.hasAsOfParameter(parsed)
+                ? binder.fetchCatalog(settings.getReadOptions(seenTimestamp), 0)
                 : waiter.await(backend.fetchCatalog());
     }
 
@@ -593,10 +594,10 @@ public final class SqlSession {
         };
     }
 
-    /** A statement is described by the newest catalog, but a query is bound against that of its snapshot. */
+    /** A query may be bound against an earlier catalog than it was described by. Under a later one it keeps its types, as in PostgreSQL. */
     private void checkParameterTypes(PreparedStatement prepared, Snapshot snapshot) {
         boolean isEarlier = openTransaction().findPendingCatalog() == null
-                && binder.getLastCatalogVersion() < backend.getCachedCatalog().getVersion();
+                && binder.getLastCatalogVersion() < prepared.catalogVersion();
         String change = isEarlier || snapshot.hasRestoredRelations()
                 ? prepared.findChangedParameter(binder.getLastCatalog(), binder.getLastTargetCatalog())
                 : null;

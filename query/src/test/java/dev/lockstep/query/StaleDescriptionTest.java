@@ -62,6 +62,32 @@ final class StaleDescriptionTest {
     }
 
     @Test
+    void keepsTheTypesOfAStatementThatIsOlderThanItsSnapshot() {
+        SqlSession session = backend.openSession();
+        runScript(session, "CREATE TABLE t (id int)");
+        PreparedStatement prepared = session.prepare(
+                SqlParser.parse("SELECT count(*) FROM t WHERE id = $1").getFirst(), List.of());
+        runScript(session, "ALTER TABLE t ALTER id TYPE bigint; COMMIT; BEGIN; TABLE t");
+        runScript(backend.openSession(), "CREATE TABLE unrelated (id int)");
+
+        assertThat(session.execute(prepared, List.of(new Literal(1L, DataType.INTEGER))))
+                .isInstanceOf(StatementResult.Rows.class);
+    }
+
+    @Test
+    void describesAQueryWithAnAsOfParameterByTheNewestDefinitions() {
+        SqlSession session = openLaggingSession(false);
+        runScript(session, "SET max_staleness = '10s'; SET min_timestamp = 0");
+
+        assertThat(session.prepare(
+                                SqlParser.parse("SELECT at FROM v WHERE at > $1 AS OF $2")
+                                        .getFirst(),
+                                List.of())
+                        .parameterTypes())
+                .startsWith(DataType.TIMESTAMP);
+    }
+
+    @Test
     void describesAQueryWithAnAsOfParameterWhileTheBoundIsExceeded() {
         runScript(backend.openSession(), "CREATE TABLE t (at timestamp)");
         Backend stalled = Reflection.newProxy(

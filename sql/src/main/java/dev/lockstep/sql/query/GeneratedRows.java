@@ -58,12 +58,19 @@ final class GeneratedRows {
         return switch (source) {
             case ConstantRows constant -> constant.rows().size();
             case UnionAll(List<LogicalPlan> branches)
-            when branches.stream()
-                    .allMatch(branch -> branch instanceof Project project
-                            && project.input() instanceof ConstantRows constant
-                            && constant.rows().size() == 1) -> branches.size();
+            when branches.stream().allMatch(branch -> branch instanceof Project && extendsOneRow(branch)) ->
+                branches.size();
             default -> 0;
         };
+    }
+
+    /** The subqueries among a row's values are joined to it from the right. */
+    private static boolean extendsOneRow(LogicalPlan branch) {
+        LogicalPlan source = branch;
+        while (!source.getInputs().isEmpty()) {
+            source = source.getInputs().getFirst();
+        }
+        return source instanceof ConstantRows constant && constant.rows().size() == 1;
     }
 
     private static LogicalPlan numberRows(LogicalPlan source) {
