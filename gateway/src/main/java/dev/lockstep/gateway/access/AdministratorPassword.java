@@ -24,13 +24,13 @@ public final class AdministratorPassword {
         this.replacedNonce = replacedNonce;
     }
 
-    /** Returns a number that changes whenever a statement sets the administrator's password. It is 0 in a new cluster. */
+    /** Returns a number that changes whenever a statement creates the administrator or sets its password. It is 0 in a new cluster. */
     public static long getNonce(Catalog catalog) {
         CatalogUser user = catalog.findUser(Gateway.SUPERUSER_NAME);
-        return user == null ? ABSENT_NONCE : user.passwordNonce();
+        return user == null ? ABSENT_NONCE : user.nonce() ^ user.passwordNonce();
     }
 
-    /** Returns {@code catalog} at the same version, in which the administrator exists, is a superuser and has this password, unless that has ended. */
+    /** Returns {@code catalog} at the same version, in which the administrator exists and has this password, unless that has ended. It becomes a superuser if it is new, or without {@code replacedNonce}. */
     public Catalog applyTo(Catalog catalog) {
         if (replacedNonce != null && replacedNonce != getNonce(catalog)) {
             return catalog;
@@ -45,7 +45,7 @@ public final class AdministratorPassword {
         CatalogUser administrator = new CatalogUser(
                 user.name(),
                 verifier,
-                true,
+                user.superuser() || replacedNonce == null || replacedNonce == ABSENT_NONCE,
                 user.grants(),
                 user.revokedTokens(),
                 user.nonce(),
