@@ -26,6 +26,7 @@ final class SnapshotSuccession {
     private static final String FIRST_BEGIN_TIME_NAME = "first begin time";
 
     private final GatewayAccess cluster;
+    private final boolean hasStartOffsets;
     private final SourceState state;
     private final OpenPositions positions;
     private final AppliedChanges appliedChanges;
@@ -37,6 +38,7 @@ final class SnapshotSuccession {
 
     SnapshotSuccession(
             GatewayAccess cluster,
+            boolean hasStartOffsets,
             SourceState state,
             OpenPositions positions,
             AppliedChanges appliedChanges,
@@ -44,6 +46,7 @@ final class SnapshotSuccession {
             Collection<DebeziumWriter> tables,
             Collection<PartitionQueue> tableQueues) {
         this.cluster = cluster;
+        this.hasStartOffsets = hasStartOffsets;
         this.state = state;
         this.positions = positions;
         this.appliedChanges = appliedChanges;
@@ -111,13 +114,13 @@ final class SnapshotSuccession {
         return true;
     }
 
-    /** The rows that a dropped source has left incomplete are deleted. Any others may be the only copy, and so are a gap. */
+    /** The rows that a dropped source has left incomplete are deleted, unless start_offsets may omit their records. Any others may be the only copy, and so are a gap. */
     private void startFirstSnapshot(PartitionQueue queue, SnapshotRow row) {
         positions.saveCommitted();
         Set<Integer> partialTableIds = state.takeOverPartialTables();
         for (DebeziumWriter target : tables) {
             TableDefinition table = target.getTable();
-            if (partialTableIds.contains(table.id())) {
+            if (partialTableIds.contains(table.id()) && !hasStartOffsets) {
                 target.deleteAllRows();
             } else if (!snapshot.followsGap()
                     && new TableScan(cluster, table, "true", table.primaryKey()).fetchBatch() != null) {

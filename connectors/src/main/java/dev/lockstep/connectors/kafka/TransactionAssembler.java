@@ -118,6 +118,7 @@ final class TransactionAssembler implements RecordHandler {
         truncatedChunks = new TruncatedChunks(context.getCluster(), state, positions, appliedChanges);
         succession = new SnapshotSuccession(
                 context.getCluster(),
+                !context.getOption("start_offsets").isEmpty(),
                 state,
                 positions,
                 appliedChanges,

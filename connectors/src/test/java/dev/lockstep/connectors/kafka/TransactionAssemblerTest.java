@@ -116,6 +116,35 @@ final class TransactionAssemblerTest {
     }
 
     @Test
+    void keepsThePartOfADroppedSourceWhoseOffsetsItContinues() {
+        DebeziumHistory history = new DebeziumHistory(new Random(1), LaterSnapshot.NONE);
+        List<KafkaRecord> rows = history.records.stream()
+                .filter(record -> record.value().contains("\"snapshot\":\"true\""))
+                .limit(1)
+                .toList();
+        KafkaRecord first = rows.getFirst();
+        String lastValue = first.value().replace("\"true\"", "\"last\"").replaceFirst("\"id\":\\d+", "\"id\":100");
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE)) {
+            source.addRecords(rows);
+            source.startAttempt();
+            source.fetchAllRecords();
+            source.execute("DROP SOURCE $s");
+            source.createSource();
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = 'p.s.a/0:1')");
+            source.addRecords(
+                    List.of(new KafkaRecord(first.partition(), first.timeMillis(), "{\"id\":100}", lastValue)));
+            source.startAttempt();
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has rows");
+
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).hasSize(2);
+        }
+    }
+
+    @Test
     void reportsRowsThatPrecedeTheFirstSnapshot() {
         DebeziumHistory history = new DebeziumHistory(new Random(1), LaterSnapshot.NONE);
         try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE, "INSERT INTO $s_b VALUES (100, 0)")) {

@@ -7,6 +7,7 @@ import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class NeedlessSnapshotTest extends MirrorFixture {
     private static final boolean CONNECTED = true;
     private static final String SLOT_FAILURE = "the slots after the statements";
+
+    /** No script writes the ids 0 and -2. */
+    private int markerId = 2;
 
     /** Each case is a list of transactions. The rows of the large reloads fill several segments. */
     static Stream<Arguments> listReloads() {
@@ -66,6 +70,21 @@ final class NeedlessSnapshotTest extends MirrorFixture {
         assertScriptsKeepTheSlot(isConnected, List.of(statement));
     }
 
+    @Test
+    void followsReloadsWhileConnectedAndThenDisconnected() throws Exception {
+        assertReloadsKeepTheSlot(
+                "CREATE TABLE $t (id int PRIMARY KEY, amount int, note text)",
+                CONNECTED,
+                List.of("TRUNCATE $t; INSERT INTO $t VALUES (2, 6); UPDATE $t SET amount = 7"));
+
+        assertScriptsKeepTheSlot(
+                !CONNECTED,
+                List.of(
+                        "VACUUM FULL $t",
+                        "TRUNCATE $t; INSERT INTO $t VALUES (3, 7)",
+                        "BEGIN; TRUNCATE $t; COMMIT; INSERT INTO $t VALUES (4, 8)"));
+    }
+
     private void assertReloadsKeepTheSlot(String definition, boolean isConnected, List<String> scripts)
             throws SQLException {
         createTables(definition, "INSERT INTO $t VALUES (1, 5)", "CREATE PUBLICATION $t FOR ALL TABLES");
@@ -84,7 +103,12 @@ final class NeedlessSnapshotTest extends MirrorFixture {
             executeWhileDisconnected(scripts.toArray(String[]::new));
         }
 
-        assertEqualityAtMarker(0, "SELECT id / 100, count(*), sum(id), sum(amount) FROM $t GROUP BY 1");
+        markerId -= 2;
+        // Sorting keeps the comparison of 20,000 rows linear.
+        executeUpstream("INSERT INTO $t (id) VALUES (%d)".formatted(markerId));
+        waitForRows("SELECT count(*) FROM $t WHERE id = " + markerId, List.of("1"));
+        assertThat(queryLocally("SELECT * FROM $t ORDER BY id"))
+                .isEqualTo(queryUpstream("SELECT * FROM $t ORDER BY id"));
         assertThat(listSlots()).as(SLOT_FAILURE).isEqualTo(slots);
     }
 }
