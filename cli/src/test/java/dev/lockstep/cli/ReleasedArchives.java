@@ -2,6 +2,7 @@ package dev.lockstep.cli;
 
 import static dev.lockstep.cli.LockstepCommand.runProgram;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 /** The data directories that earlier builds wrote. */
 final class ReleasedArchives {
     static final Path DIRECTORY = Path.of("src/test/released");
+    private static final Path LIBRARY_DIRECTORY = Path.of("/usr/lib");
     private static final Duration OUTAGE = Duration.ofHours(2);
 
     private ReleasedArchives() {}
@@ -50,13 +52,23 @@ final class ReleasedArchives {
         }
         Duration clockOffset = outage.plusMillis(lastWriteMillis - System.currentTimeMillis());
         List<String> environment = List.of(
-                "LD_PRELOAD="
-                        + runProgram(List.of("faketime", "-m", "now", "printenv", "LD_PRELOAD"))
-                                .strip(),
+                "LD_PRELOAD=" + findFaketimeLibrary(),
                 "FAKETIME=%+d".formatted(clockOffset.toSeconds()),
                 "FAKETIME_DONT_FAKE_MONOTONIC=1",
                 "FAKETIME_FORCE_MONOTONIC_FIX=0");
         return new LockstepCommand(LockstepCommand.CHECKOUT.launcher(), "", environment);
+    }
+
+    /** The {@code faketime} command would name it, but fails if a killed process with its process id has left a semaphore. */
+    private static Path findFaketimeLibrary() throws IOException {
+        try (Stream<Path> directories = Stream.concat(Stream.of(LIBRARY_DIRECTORY), Files.list(LIBRARY_DIRECTORY))) {
+            return directories
+                    .map(directory -> directory.resolve("faketime/libfaketimeMT.so.1"))
+                    .filter(Files::exists)
+                    .findFirst()
+                    .orElseThrow(
+                            () -> new FileNotFoundException("libfaketime is not installed in " + LIBRARY_DIRECTORY));
+        }
     }
 
     /** Without its {@code directory.identity}, a sequencer does not take the extracted directory for a copy, as in an upgrade in place. */

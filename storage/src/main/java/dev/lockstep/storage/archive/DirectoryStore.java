@@ -96,7 +96,7 @@ record DirectoryStore(Path root) implements ArchiveLocation, ArchiveStore {
     private Path createTemporaryFile() throws IOException {
         Path directory = createDirectory(root.resolve(TEMPORARY_DIRECTORY));
         Path created = Files.createTempFile(directory, null, null);
-        long expiryMillis = Files.getLastModifiedTime(created).toMillis() - TEMPORARY_FILE_RETENTION.toMillis();
+        long expiryMillis = created.toFile().lastModified() - TEMPORARY_FILE_RETENTION.toMillis();
         for (String fileName : listFileNames(TEMPORARY_DIRECTORY, "", "~")) {
             if (directory.resolve(fileName).toFile().lastModified() < expiryMillis) {
                 Files.deleteIfExists(directory.resolve(fileName));
