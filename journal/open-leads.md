@@ -18,7 +18,6 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 ## May halt a node
 
 - `KeylessTable.listTimeRanges` has a heap object for each chunk, and `ChunkPartCache` weighs a part at about a fifth of its heap. An `UPDATE` of 3 million one-row chunks was stopped after 6 minutes (seen).
-- Each `CrossingLog` has its own uncounted `BlockCodec`: 0.9 MB for each time-window view (seen).
 
 ## Needless refusals and stops
 

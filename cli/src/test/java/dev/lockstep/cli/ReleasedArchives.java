@@ -61,7 +61,7 @@ final class ReleasedArchives {
 
     /** The {@code faketime} command would name it, but fails if a killed process with its process id has left a semaphore. */
     private static Path findFaketimeLibrary() throws IOException {
-        try (Stream<Path> directories = Stream.concat(Stream.of(LIBRARY_DIRECTORY), Files.list(LIBRARY_DIRECTORY))) {
+        try (Stream<Path> directories = Files.walk(LIBRARY_DIRECTORY, 1)) {
             return directories
                     .map(directory -> directory.resolve("faketime/libfaketimeMT.so.1"))
                     .filter(Files::exists)

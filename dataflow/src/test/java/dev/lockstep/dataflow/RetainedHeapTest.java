@@ -132,6 +132,16 @@ final class RetainedHeapTest {
     }
 
     @Test
+    void keepsNoBuffersOfTimeWindowsAfterALoadWithOneTime() {
+        TableDefinition table = addTable(1, 1, false);
+        IntStream.range(0, 100).forEach(index -> addTimeWindow(index, table));
+        start();
+        insertRows(table, 200_000, _ -> 1000);
+        step();
+        checkHeap();
+    }
+
+    @Test
     void keepsTheCrossingsOfATimeWindowOutsideTheHeap() {
         TableDefinition table = addTable(1, 1, false);
         IntStream.range(0, 8).forEach(index -> addTimeWindow(index, table));

@@ -41,7 +41,7 @@ final class CrossingLog {
     private final ShardContext shard;
     private final ValuePool pool;
     private final RowTable table;
-    private final BlockCodec codec = new BlockCodec();
+    private final BlockCodec codec;
 
     /** A number that hashes to this shard, which is where a partitioned table's rows must be. */
     private final long origin;
@@ -52,6 +52,7 @@ final class CrossingLog {
     CrossingLog(OperatorContext context) {
         shard = context.getShard();
         pool = shard.getPool();
+        codec = shard.scratch().getBlockCodec();
         table = context.openTable(
                 "log",
                 TableLayout.of(ROWS_COLUMN, 1)

@@ -4,6 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.WorkBudget;
+import dev.lockstep.state.BlockCodec;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -25,7 +26,7 @@ public final class Scratch {
     private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
     private final HeapLedger heap = new HeapLedger();
 
-    private final ColumnCodec codec = new ColumnCodec();
+    private final BlockCodec codec = new BlockCodec();
     private ByteWriter writer = new ByteWriter();
     private long[][] columns = new long[0][];
     private int[][] indexes = new int[0][];
@@ -87,6 +88,11 @@ public final class Scratch {
 
     /** Returns a codec that all operators share, because it keeps buffers. */
     public ColumnCodec getCodec() {
+        return codec.getFastCodec();
+    }
+
+    /** Like {@link #getCodec}, with the denser encodings. */
+    public BlockCodec getBlockCodec() {
         return codec;
     }
 
