@@ -13,6 +13,9 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - `TableChecksum` covers neither the exact sums of overflowed cells nor `lockstep.missed_updates`. A feed or sink that leaves a damaged pool before the comparison ends probably keeps the wrong rows.
 - If only its progress topic loses idle records, a Kafka sink continues without a snapshot. Aborted records that refill a data topic's lost tail pass `SinkTopics.endsAtOffsets`.
 - A `RESUME` or promotion whose upstream lacks a column fails the PostgreSQL source, but leaves its tables available (`InitialSnapshot.copyTables`).
+- A Kafka source reads `delete.retention.ms` once for each attempt, so a value that was raised after a cleaning hides W860's gap.
+- W926's check covers neither trailing spaces beyond a `varchar`'s length nor a numeric in `double precision`.
+- A title line such as `Report; January` makes `COPY` split a comma-separated file at `;` (seen).
 - A `float` of Connect's JSON reaches `double precision` by its shortest text, and an Avro one exactly (seen).
 
 ## May halt a node
@@ -23,6 +26,8 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 
 - A block that has inserted a row gets a false `40001` if another session adds a column and changes its default, and the block then filters by it.
 - A Debezium source needs `replica_identity_confirmed` for an insert and delete of one key in a transaction, and for a delete with a whole old row whose key is 0, its default or without a schema.
+- A lone `ALTER ... TYPE` got `40001` while other sessions used only other tables, and `REVOKE` took effect but did not return while the default pool was down (both seen).
+- With two local columns, each of a Debezium source's errors suggests `local_columns` with one name. A source with `start_offsets` may report a false gap at a replay from before them.
 - One blocking snapshot of Debezium was a gap twice (seen once; `SnapshotTracker.isCurrentRow`).
 - An upstream crash during frequent automatic snapshots was a false gap, although slots were free (seen once; perhaps in `PostgresSource.saveDivergence`, before the marker slot exists).
 - With a heap of 1 GB, up to 15 of 60 filtered feeds that began in an error were closed without a resumable cursor (seen).
@@ -32,5 +37,6 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 
 ## Fixes that no independent test has run
 
-L407, L524, L577, L772, L778, W424, W428 to W430, W432, W528, W530, W596, W775, S404, H414, H417, R281 on a primary, R578, R595, R777 and R779, and L543's empty mount point.
+L407, L524, L577, L772, L882, W424, W428 to W430, W432, W528, W530, W596, W775, W881, W940, S404, H361, H414, H417, H895, H896, H942, R216, R281 on a primary, R578, R595, R777, R779, R885, R886 and R928, L543's empty mount point,
+and the fixes of the finds from 960 on.
 Nobody has tested SASL, Debezium with Avro, or the Java client over TLS.

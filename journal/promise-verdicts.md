@@ -36,7 +36,7 @@ D2, D5, D6 (the causes of `cursor_expired`), D7, D10, D12 (tables only), D13 to 
 | X16 | R103 |
 | X18, X19 | R37, R74, R680 |
 | X8, C15 | W24 |
-| D9 | R199, for the comparison. That a restore can end after the last seal is inherent: the original never published those timestamps. |
+| D9 | R199 in [open-leads.md](open-leads.md), for the comparison. That a restore can end after the last seal is inherent: the original never published those timestamps. |
 | D20 | None: keyed state beyond memory is a missing feature, and docs/storage.md says so. |
 
 ## Inherent, or the stated contract
