@@ -12,16 +12,24 @@ import java.util.stream.Stream;
  */
 final class ArrayPool<T> {
     private static final long MAX_POOLED_ELEMENTS = 1 << 22;
+    /** No budget counts the pooled arrays, so a pool of words takes at most 1/32 of a small heap. */
+    private static final int HEAP_BYTES_PER_ELEMENT = 256;
 
     private final IntFunction<T> factory;
     private final List<Deque<T>> arraysByLengthBits =
             Stream.<Deque<T>>generate(ArrayDeque::new).limit(Integer.SIZE).toList();
+    private final long maxPooledElementCount;
     private long pooledElementCount;
     private long takenElementCount;
     private long peakElementCount;
 
     ArrayPool(IntFunction<T> factory) {
+        this(factory, Runtime.getRuntime().maxMemory());
+    }
+
+    ArrayPool(IntFunction<T> factory, long heapBytes) {
         this.factory = factory;
+        this.maxPooledElementCount = Math.min(MAX_POOLED_ELEMENTS, heapBytes / HEAP_BYTES_PER_ELEMENT);
     }
 
     /** Returns the most elements that were in use at once. */
@@ -43,7 +51,7 @@ final class ArrayPool<T> {
 
     void returnArray(T array, int length) {
         takenElementCount -= length;
-        if (length > 0 && pooledElementCount + length <= MAX_POOLED_ELEMENTS) {
+        if (length > 0 && pooledElementCount + length <= maxPooledElementCount) {
             pooledElementCount += length;
             arraysByLengthBits.get(Integer.numberOfTrailingZeros(length)).addLast(array);
         }

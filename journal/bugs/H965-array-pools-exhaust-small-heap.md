@@ -1,0 +1,13 @@
+# H965: recycled arrays exhausted a small heap
+
+**Found by** an independent model-run test with large updates and replacements under ten views, on a heap of 256 MB with two shards.
+
+**Cause.** Each shard kept up to 48 MB of arrays for reuse, whatever the heap, and no budget counted them. A heap dump had 82 MB of those beside 62 MB of unsaved feed history.
+
+**Fix.** Below a heap of 1 GB the bound shrinks in proportion. The worker ran out of heap in 3 of 3 runs before, and in none of 3 afterward.
+
+**Limit.** The bound is still for each shard, so many threads on a small heap multiply it.
+
+**Cost.** Large timestamps allocate more arrays on such a heap.
+
+**Test.** `ArrayPoolTest`.
