@@ -14,6 +14,9 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - If only its progress topic loses idle records, a Kafka sink continues without a snapshot. Aborted records that refill a data topic's lost tail pass `SinkTopics.endsAtOffsets`.
 - A `RESUME` or promotion whose upstream lacks a column fails the PostgreSQL source, but leaves its tables available (`InitialSnapshot.copyTables`).
 - A Kafka source reads `delete.retention.ms` once for each attempt, so a value that was raised after a cleaning hides W860's gap.
+- Without `allow_compaction`, W986's stale large value can remain after `ACCEPT GAP`.
+- Once in four asynchronous switchovers, a `CREATE SNAPSHOT` at the demotion existed only on the demoted cluster (seen). The manual allows that if it began afterward; otherwise it is a rest of L843.
+- The manual's `--password-file east/password` revives a password that was replaced before the standby's creation.
 - W926's check covers neither trailing spaces beyond a `varchar`'s length nor a numeric in `double precision`.
 - A title line such as `Report; January` makes `COPY` split a comma-separated file at `;` (seen).
 - A `float` of Connect's JSON reaches `double precision` by its shortest text, and an Avro one exactly (seen).
@@ -34,6 +37,12 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - A replica with a smaller heap that lags at a replacement's adoption has the replaced views rebuilt, although its peer has computed their deltas (seen).
 - After `demote`, `--standby-password` applies only from the next catalog change (seen once). A corrupt base that is the only one blocks even `promote --without-snapshots`.
 - R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.
+
+## Checks that an independent review found weaker
+
+- R421's fix delays the growth, which its two scripts require to end. Their replacement neither reads the block after the switch nor has a block that is already 70 s old; `HeldTimestampTest` has both, in simulation.
+- H67's test no longer requires the growth to finish after the first shortfall of space that is reported.
+- `RandomQueryTest` lets one ad hoc top-k query succeed where PostgreSQL fails on a row beyond the limit.
 
 ## Fixes that no independent test has run
 
