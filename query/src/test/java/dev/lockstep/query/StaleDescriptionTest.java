@@ -12,6 +12,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.testing.KnownBug;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +91,21 @@ final class StaleDescriptionTest {
     @Test
     void describesAQueryWithAnAsOfParameterWhileTheBoundIsExceeded() {
         runScript(backend.openSession(), "CREATE TABLE t (at timestamp)");
+
+        assertThat(openStalledSession()
+                        .prepare(SqlParser.parse("TABLE t AS OF $1").getFirst(), List.of())
+                        .parameterTypes())
+                .containsExactly(DataType.BIGINT);
+    }
+
+    @Test
+    @KnownBug(id = "R888", failure = "stalled")
+    void readsTheStatusOfNodesWhileTheBoundIsExceeded() {
+        assertThat(runScript(openStalledSession(), "SELECT count(*) FROM lockstep.nodes"))
+                .hasSize(1);
+    }
+
+    private SqlSession openStalledSession() {
         Backend stalled = Reflection.newProxy(
                 Backend.class,
                 (_, method, arguments) -> method.getName().equals("acquireSnapshot")
@@ -98,9 +114,7 @@ final class StaleDescriptionTest {
         SqlSession session = new SqlSession(stalled, EmbeddedBackend.USER_NAME);
         runScript(session, "SET max_staleness = '1s'; SET min_timestamp = 0");
 
-        assertThat(session.prepare(SqlParser.parse("TABLE t AS OF $1").getFirst(), List.of())
-                        .parameterTypes())
-                .containsExactly(DataType.BIGINT);
+        return session;
     }
 
     /** Its catalog lacks the last change until it awaits a timestamp, which with a bound must not need the sequencers. */
