@@ -28,9 +28,9 @@ These costs are known from the changes, and are unmeasured unless a figure is gi
 | Queries | `Parse` of a strict query takes a quorum read. Some as-of joins compare all rows of a key. Transactions and held cursors that read one snapshot each count its whole catalog. |
 | Indexes | An `UPDATE` of a table without a primary key indexes up to 8,192 rows again for each changed chunk. |
 | Pools | A lagging pool takes smaller steps. After the upgrade, each step hashes up to 130,000 cells on each shard until all tables have been read. |
-| Rescaling and replacements | An open `READ ONLY` block delays a switch by up to 10 minutes, while both layouts run. A replacement counts every text of its deltas, so it gets `54000` sooner. |
+| Rescaling and replacements | An open `READ ONLY` block delays a switch by up to 10 minutes, while both layouts run, and a sequencer failover by up to 10 s. A replacement counts every text of its deltas, so it gets `54000` sooner. |
 | Joins and recursions | A bulk load of a join over uncached runs delays its pool instead of suspending the view. A recursion at its limit can hold twice the limit's rows for a timestamp. |
-| Archives | Each written object costs one more read, so a synchronous commit two or three. In that mode a snapshot takes as long as a base, and each login, prepared statement and catalog read takes 100 to 200 ms. A standby that restarts as a whole refuses bounded reads until its next import. `promote` first copies missing snapshots. |
+| Archives | Each written object costs one more read, so a synchronous commit two or three. In that mode a snapshot takes as long as a base, and each login, prepared statement and catalog read takes 100 to 200 ms; one test measured DDL at half of 0.2.0's rate. A standby that restarts as a whole refuses bounded reads until its next import. `promote` first copies missing snapshots. |
 | Cold storage | It keeps a day of deleted data, and each log node reads all manifests after a start. |
 | Connectors | A Debezium source decodes every key, and opens a transaction only once each partition is read past it. Those of 0.2.0 wait for one `ALTER SOURCE`. A Kafka sink describes its topic and lists its end offsets every second. |
 | Formats | Raft files 9, catalog 6, semantics 5, binding revision 5, commit conditions 4, plan state 5, topology 7, archive objects 2, tokens 2, handshake 4, client protocol 5 |

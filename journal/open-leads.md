@@ -15,8 +15,8 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - A `RESUME` or promotion whose upstream lacks a column fails the PostgreSQL source, but leaves its tables available (`InitialSnapshot.copyTables`).
 - A Kafka source reads `delete.retention.ms` once for each attempt, so a value that was raised after a cleaning hides W860's gap.
 - Without `allow_compaction`, W986's stale large value can remain after `ACCEPT GAP`.
-- Once in four asynchronous switchovers, a `CREATE SNAPSHOT` at the demotion existed only on the demoted cluster (seen). The manual allows that if it began afterward; otherwise it is a rest of L843.
-- The manual's `--password-file east/password` revives a password that was replaced before the standby's creation.
+- A `CREATE SNAPSHOT` that reaches a just demoted cluster succeeds as its own, without a notice (seen once). So does one that spans a promotion and a later demotion.
+- The manual's `--password-file east/password` revives a password that was replaced before the standby's creation. A Java client can log in to a fenced synchronous primary.
 - W926's check covers neither trailing spaces beyond a `varchar`'s length nor a numeric in `double precision`.
 - A title line such as `Report; January` makes `COPY` split a comma-separated file at `;` (seen).
 - A `float` of Connect's JSON reaches `double precision` by its shortest text, and an Avro one exactly (seen).
@@ -24,6 +24,7 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 ## May halt a node
 
 - `KeylessTable.listTimeRanges` has a heap object for each chunk, and `ChunkPartCache` weighs a part at about a fifth of its heap. An `UPDATE` of 3 million one-row chunks was stopped after 6 minutes (seen).
+- Each shard keeps up to 3/64 of the heap, at most 48 MB, in recycled arrays that no budget counts, so many threads can still exhaust a small heap.
 
 ## Needless refusals and stops
 
