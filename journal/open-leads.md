@@ -8,7 +8,6 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - A copy followed by `SET (retention)` expires a row that was inserted after the copy.
 - A change stream acknowledges an insert whose `now()` default overflows or is NULL in a `NOT NULL` column, and stores an error.
 - DDL between `Parse` and `Execute` of an unnamed statement leaves its parameters with their earlier types.
-- `SUBSCRIBE` in a block omits the block's own writes.
 - Within a minute after the upgrade, an inherited `AS OF` misses a table that 0.2.0 renamed and rewrote (L882). Within 10 minutes, a replay can get `SEQUENCE_CONFLICT` for what 0.2.0 wrote with a long replaced default (W821).
 - `TableChecksum` covers neither the exact sums of overflowed cells nor `lockstep.missed_updates`. A feed or sink that leaves a damaged pool before the comparison ends probably keeps the wrong rows.
 - If only its progress topic loses idle records, a Kafka sink continues without a snapshot. Aborted records that refill a data topic's lost tail pass `SinkTopics.endsAtOffsets`.

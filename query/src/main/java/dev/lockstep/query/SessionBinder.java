@@ -40,6 +40,7 @@ final class SessionBinder {
     private Catalog lastCatalog = Catalog.EMPTY;
     private Catalog lastTargetCatalog = Catalog.EMPTY;
     private boolean lastStatementNamesRelations;
+    private boolean lastStatementReadsOnlyStatus;
     private Set<Grant> lastGrants = Set.of();
     private Runnable lastAccessCheck = () -> {};
     private long requestMinTimestamp;
@@ -84,6 +85,10 @@ final class SessionBinder {
     /** Returns whether the last statement names a table, a view or a system catalog. */
     boolean lastStatementNamesRelations() {
         return lastStatementNamesRelations;
+    }
+
+    boolean lastStatementReadsOnlyStatus() {
+        return lastStatementReadsOnlyStatus;
     }
 
     /** Returns the grants that the last statement needs, which name its tables and views. */
@@ -266,6 +271,7 @@ final class SessionBinder {
         lastCatalog = catalog;
         lastTargetCatalog = targetCatalog;
         lastStatementNamesRelations = !lastGrants.isEmpty() || bound.readsSystemView();
+        lastStatementReadsOnlyStatus = bound.readsOnlyStatus();
         lastAccessCheck = () -> {
             Catalog newest = backend.getCachedCatalog();
             CatalogUser user = getUser(newest);

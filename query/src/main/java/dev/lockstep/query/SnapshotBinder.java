@@ -2,6 +2,7 @@ package dev.lockstep.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
@@ -139,7 +140,8 @@ record SnapshotBinder(
             }
             return statement;
         }
-        return binder.fetchCatalog(options, binder.findSeenTimestamp(parsed, values))
+        ReadOptions catalogOptions = binder.lastStatementReadsOnlyStatus() ? ReadOptions.STRICT : options;
+        return binder.fetchCatalog(catalogOptions, binder.findSeenTimestamp(parsed, values))
                                 .getVersion()
                         == binder.getLastCatalogVersion()
                 ? statement
@@ -239,6 +241,16 @@ record SnapshotBinder(
             case Statement.CreateTableAs create -> create.query();
             case Statement.AnalyzeQuery analyze -> analyze.query();
             default -> null;
+        };
+    }
+
+    /** Returns the views of a statement's feed. */
+    static List<CatalogView> listSubscribedViews(Statement statement) {
+        return switch (statement) {
+            case Statement.Subscribe subscribe -> Lists.transform(subscribe.views(), Statement.SubscribedView::view);
+            case Statement.DeclareCursor declare -> listSubscribedViews(declare.source());
+            case Statement.CopyTo copy -> listSubscribedViews(copy.source());
+            default -> List.of();
         };
     }
 

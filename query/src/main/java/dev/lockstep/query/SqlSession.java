@@ -523,6 +523,8 @@ public final class SqlSession {
             statement = binder.lastStatementNamesRelations()
                     ? snapshotBinder.rebindWithoutSnapshot(statement, settings.getStrictReadOptions())
                     : statement;
+            SnapshotBinder.listSubscribedViews(statement)
+                    .forEach(view -> current.checkReadable(view.plan(), binder.getLastCatalog()));
         }
         if (parsed.isWrite()
                 || statement instanceof Statement.ChangeCatalog

@@ -65,6 +65,24 @@ final class PendingCatalogTest {
                 .hasMessageContaining("own uncommitted changes to \"draft\"");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SUBSCRIBE %s", "COPY (SUBSCRIBE %s) TO STDOUT", "DECLARE feed CURSOR FOR SUBSCRIBE %s"})
+    void refusesAFeedThatWouldOmitTheOwnWrites(String template) {
+        runScript(other, "CREATE TABLE notes (id int); CREATE MATERIALIZED VIEW all_notes AS TABLE notes");
+        runScript(other, "CREATE MATERIALIZED VIEW all_rates AS TABLE rates");
+        runScript(other, "CREATE MATERIALIZED VIEW rate_count AS SELECT count(*) FROM all_rates");
+        runScript(block, "BEGIN; DELETE FROM rates");
+
+        assertThat(block.execute(
+                        SqlParser.parse(template.formatted("all_notes")).getFirst(), List.of()))
+                .isInstanceOf(StatementResult.Protocol.class);
+        assertThatThrownBy(() -> block.execute(
+                        SqlParser.parse(template.formatted("all_notes, rate_count"))
+                                .getFirst(),
+                        List.of()))
+                .hasMessageContaining("own uncommitted changes to \"rates\"");
+    }
+
     @Test
     void writesANewTableAsEmptyWhateverAnotherSessionHasCommittedUnderItsId() {
         runScript(block, "BEGIN; " + RELOAD);

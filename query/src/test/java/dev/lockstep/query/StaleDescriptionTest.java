@@ -12,7 +12,6 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.parser.SqlParser;
-import dev.lockstep.testing.KnownBug;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,11 +97,15 @@ final class StaleDescriptionTest {
                 .containsExactly(DataType.BIGINT);
     }
 
-    @Test
-    @KnownBug(id = "R888", failure = "stalled")
-    void readsTheStatusOfNodesWhileTheBoundIsExceeded() {
-        assertThat(runScript(openStalledSession(), "SELECT count(*) FROM lockstep.nodes"))
-                .hasSize(1);
+    @ParameterizedTest
+    @ValueSource(strings = {"nodes", "pools", "view_status"})
+    void readsTheStatusWhileTheBoundIsExceeded(String name) {
+        SqlSession session = openStalledSession();
+        runScript(session, "SET min_timestamp = 1");
+
+        assertThat(runScript(session, "SELECT count(*) FROM lockstep." + name)).hasSize(1);
+        assertThatThrownBy(() -> runScript(session, "SELECT count(*) FROM pg_class, lockstep." + name))
+                .hasMessageContaining("stalled");
     }
 
     private SqlSession openStalledSession() {

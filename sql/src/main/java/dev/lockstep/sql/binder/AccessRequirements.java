@@ -24,7 +24,7 @@ final class AccessRequirements {
         authority = new BoundStatement.NamedUser(name);
     }
 
-    BoundStatement attachTo(Statement statement, boolean readsSystemView) {
-        return new BoundStatement(statement, grants, authority, readsSystemView);
+    BoundStatement attachTo(Statement statement, boolean readsSystemView, boolean readsOnlyStatus) {
+        return new BoundStatement(statement, grants, authority, readsSystemView, readsOnlyStatus);
     }
 }

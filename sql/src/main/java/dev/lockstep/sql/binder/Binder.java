@@ -268,7 +268,7 @@ public final class Binder {
             throw SqlErrors.createUnsupported(context.getAdHocConstruct() + " in a definition");
         }
         context.getReferencedRelationIds().forEach(id -> access.requireGrant(Privilege.READ, id));
-        return access.attachTo(statement, context.readsSystemView());
+        return access.attachTo(statement, context.readsSystemView(), context.readsOnlyStatus());
     }
 
     private Statement bindStatement(StatementSyntax syntax) {

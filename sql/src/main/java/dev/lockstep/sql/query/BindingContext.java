@@ -26,6 +26,7 @@ import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
+import dev.lockstep.sql.system.LiveTables;
 import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,7 @@ public final class BindingContext {
     private boolean hasRecursion;
     private boolean defersZone;
     private boolean readsSystemView;
+    private boolean readsVersionedSystemView;
     private int levelCount;
     private int tableReferenceCount;
     private int nestingDepth;
@@ -144,6 +146,11 @@ public final class BindingContext {
 
     public boolean readsSystemView() {
         return readsSystemView;
+    }
+
+    /** Returns whether the statement names only relations that report the cluster's present status, and at least one. */
+    public boolean readsOnlyStatus() {
+        return readsSystemView && !readsVersionedSystemView && referencedRelationIds.isEmpty();
     }
 
     public boolean hasGuardedSubquery() {
@@ -251,6 +258,7 @@ public final class BindingContext {
     BoundQuery referenceSystemView(String name) {
         BoundQuery view = catalog.findRelation(name) == null ? SystemViews.findRelation(name, this) : null;
         readsSystemView |= view != null;
+        readsVersionedSystemView |= view != null && !LiveTables.STATUS_NAMES.contains(name);
         return view;
     }
 

@@ -11,9 +11,14 @@ import java.util.Set;
  * A statement and what a user needs in order to run it.
  *
  * @param readsSystemView whether the plan contains a system catalog's rows as constants
+ * @param readsOnlyStatus whether all relations that it names report the cluster's present status
  */
 public record BoundStatement(
-        Statement statement, Set<Grant> requiredGrants, Authority requiredAuthority, boolean readsSystemView) {
+        Statement statement,
+        Set<Grant> requiredGrants,
+        Authority requiredAuthority,
+        boolean readsSystemView,
+        boolean readsOnlyStatus) {
     /** A requirement that no grant satisfies. A superuser satisfies each. */
     public sealed interface Authority {}
 
