@@ -157,6 +157,23 @@ final class ChunkLogTest {
         }
     }
 
+    @Test
+    void cachesPartsOfSmallChunksWithoutAnObjectForEach() {
+        int chunkCount = 400_000;
+        try (StateStore store = parts.createStore(WHOLE, 1)) {
+            store.beginStep(1);
+            ChunkLog log = openLog(store);
+            LongStream.rangeClosed(1, chunkCount).forEach(number -> log.append(createChunk(number, Long.BYTES)));
+            store.confirmCheckpoint(writeCheckpoint(store));
+            LongStream.range(2, 200).forEach(store::beginStep);
+            long liveBytes = measureLiveBytes();
+
+            assertThat(scanNumbers(log, 199, 1)).hasSize(chunkCount);
+
+            assertThat(measureLiveBytes() - liveBytes).isLessThan(3 * log.getSizeBytes());
+        }
+    }
+
     private static long measureLiveBytes() {
         System.gc();
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();

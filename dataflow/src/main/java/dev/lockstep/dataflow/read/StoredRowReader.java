@@ -105,7 +105,7 @@ public final class StoredRowReader {
     }
 
     public void addSharedRun(byte[] bytes) {
-        pendingChunks.addAll(new ChunkPart(new ByteReader(bytes)).getChunks().values());
+        new ChunkPart(new ByteReader(bytes)).forEachChunk((chunk, _) -> pendingChunks.add(chunk));
     }
 
     public boolean hasPendingRows() {

@@ -26,7 +26,6 @@ import dev.lockstep.state.chunk.ChunkScan;
 import dev.lockstep.state.chunk.KeyRanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -415,7 +414,7 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     public List<TimeRange> listTimeRanges(int column) {
-        List<TimeRange> ranges = new ArrayList<>();
+        TimeRange.Merger merger = new TimeRange.Merger(log.getContentCount());
         Batch rows = new Batch(getDefinition().columns().size());
         log.visitContent(
                 sequence -> {
@@ -424,19 +423,16 @@ public final class KeylessTable extends BaseTable {
                     LongSummaryStatistics times = Arrays.stream(rows.getColumn(column), 0, rows.getRowCount())
                             .filter(Words::isInline)
                             .summaryStatistics();
-                    if (times.getCount() > 0) {
-                        ranges.add(new TimeRange(times.getMin(), times.getMax(), times.getCount()));
-                    }
+                    merger.addRange(new TimeRange(times.getMin(), times.getMax(), times.getCount()));
                 },
-                run -> ranges.add(
+                run -> merger.addRange(
                         run.bounds().hasColumn(column)
                                 ? new TimeRange(
                                         run.bounds().getMinimum(column),
                                         run.bounds().getMaximum(column),
                                         run.rowCount())
                                 : new TimeRange(run.minSortKey(), run.minSortKey(), run.rowCount())));
-        ranges.removeIf(range -> range.minimum() > range.maximum());
-        return TimeRange.limitCount(ranges);
+        return merger.getRanges();
     }
 
     @Override

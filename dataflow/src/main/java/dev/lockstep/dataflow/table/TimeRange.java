@@ -1,17 +1,31 @@
 package dev.lockstep.dataflow.table;
 
-import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 
 /** About {@code rowCount} rows whose words in one timestamp column lie within inclusive bounds. */
 public record TimeRange(long minimum, long maximum, long rowCount) {
     static final int MAX_COUNT = 8192;
 
-    /** Returns at most {@link #MAX_COUNT} ranges, each of which combines consecutive ones of {@code ranges}. */
-    static List<TimeRange> limitCount(List<TimeRange> ranges) {
-        return Lists.partition(ranges, 1 + ranges.size() / MAX_COUNT).stream()
-                .flatMap(group -> group.stream().reduce(TimeRange::mergeRange).stream())
-                .toList();
+    /** Combines consecutive ranges as they are added, so that it holds at most {@link #MAX_COUNT}. */
+    static final class Merger {
+        private final List<TimeRange> ranges = new ArrayList<>();
+        private final long groupSize;
+        private long addedCount;
+
+        Merger(long maxAddedCount) {
+            groupSize = 1 + maxAddedCount / MAX_COUNT;
+        }
+
+        void addRange(TimeRange range) {
+            if (range.minimum <= range.maximum) {
+                ranges.add(addedCount++ % groupSize == 0 ? range : ranges.removeLast().mergeRange(range));
+            }
+        }
+
+        List<TimeRange> getRanges() {
+            return ranges;
+        }
     }
 
     private TimeRange mergeRange(TimeRange other) {

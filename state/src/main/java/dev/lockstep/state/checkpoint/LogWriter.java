@@ -115,7 +115,7 @@ final class LogWriter {
             return SliceResult.WAITING;
         }
         ChunkPart part = capture.log().readRun(run);
-        part.getChunks().values().forEach(chunk -> encoder.get().encodeChunk(chunk.bytes()));
+        part.forEachChunk((chunk, _) -> encoder.get().encodeChunk(chunk.bytes()));
         keptRuns.set(
                 summaryIndex, run.withSummary(part.countRows(), encoder.get().takeBounds()));
         summarizedRunCount++;

@@ -311,8 +311,7 @@ public final class ChunkLog implements ChunkScan {
     }
 
     public void loadRun(ChunkRun run, ChunkPart part) {
-        part.getChunks()
-                .forEach((offset, chunk) ->
+        part.forEachChunk((chunk, offset) ->
                         addresses.setAddress(run.fromSequence() + offset, versions.storeVersion(chunk, 0, 0)));
     }
 
@@ -341,7 +340,7 @@ public final class ChunkLog implements ChunkScan {
 
     /** Appends the chunks of {@code part} whose distance from its first satisfies {@code isSelected}. */
     public void appendChunks(ChunkPart part, LongPredicate isSelected) {
-        part.getChunks().forEach((offset, chunk) -> {
+        part.forEachChunk((chunk, offset) -> {
             if (isSelected.test(offset)) {
                 append(chunk);
             }

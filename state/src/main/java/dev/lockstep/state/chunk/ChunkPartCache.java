@@ -78,7 +78,7 @@ public final class ChunkPartCache {
     Chunk readChunk(ChunkRun run, long sequence) {
         long offset = sequence - run.fromSequence();
         if (entries.containsKey(run.part().getKey()) || !run.hasBlocks()) {
-            return getChunks(run).getChunks().getOrDefault(offset, Chunk.EMPTY);
+            return getChunks(run).readChunk(offset);
         }
         if (lastBlock == null
                 || !lastBlock.part.equals(run.part())
@@ -88,7 +88,7 @@ public final class ChunkPartCache {
             lastBlock = new DecodedBlock(
                     run.part(), block.fromPosition(), block.toPosition(), new ChunkPart(new ByteReader(block.bytes())));
         }
-        return lastBlock.chunks.getChunks().getOrDefault(offset - lastBlock.fromOffset, Chunk.EMPTY);
+        return lastBlock.chunks.readChunk(offset - lastBlock.fromOffset);
     }
 
     /** Returns the chunks of {@code run}, and blocks until they have arrived. */
