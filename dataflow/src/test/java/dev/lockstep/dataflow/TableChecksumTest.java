@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.lockstep.core.Values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.change.ChangeSegment;
@@ -62,6 +64,36 @@ final class TableChecksumTest {
             runStep(engine, List.of(writes.buildSegment()), null);
             assertThat(waitForSum(engine)).isNotEqualTo(sum);
         }
+    }
+
+    /** The cell of id 0 has overflowed before the addition, and no row has the id 1, so neither addition changes a row. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void coversOverflowedSumsAndMissedUpdates(long id) {
+        TestSupervisor supervisor = new TestSupervisor();
+        supervisor.isComparingTables = true;
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1), new Random(0), supervisor)) {
+            runStep(engine, List.of(), TestTables.createCatalog(Catalog.EMPTY, PhysicalPlan.EMPTY));
+            runStep(engine, List.of(createInserts(TestTables.TABLES.getFirst(), 1)), null);
+            runStep(engine, List.of(createAddition(0, Long.MAX_VALUE), createAddition(0, Long.MAX_VALUE)), null);
+            long earlierSum = waitForSum(engine);
+
+            runStep(engine, List.of(createAddition(id, 1)), null);
+
+            long sum = waitForSum(engine);
+            assertThat(sum).isNotEqualTo(earlierSum);
+            engine.restoreFromCheckpoint(3);
+            assertThat(waitForSum(engine)).isEqualTo(sum);
+        }
+    }
+
+    private static ChangeSegment createAddition(long id, long amount) {
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        builder.addChange(
+                ChangeShape.forUpdate(TestTables.TABLES.getFirst(), List.of(), List.of(2)),
+                id,
+                Values.toWord(amount, DataType.BIGINT, builder.getPool()));
+        return builder.buildChunk();
     }
 
     private long waitForSum(ReplicatedEngine engine) {

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import dev.lockstep.core.Hashing;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.DataType;
@@ -95,6 +96,23 @@ public final class OverflowSums {
             }
             visitor.accept(rows.find(key), (int) sums.get(sumRow, key.length));
         }
+    }
+
+    /** Returns the sum of the hashes of all keys and sums, each of which starts with {@code seed}. */
+    long computeChecksum(long seed) {
+        RowTable sums = store.findTable(stateName);
+        if (sums == null) {
+            return 0;
+        }
+        long checksum = 0;
+        for (int sumRow = sums.getNextRow(0); sumRow != RowTable.ABSENT; sumRow = sums.getNextRow(sumRow + 1)) {
+            long hash = seed;
+            for (int column = 0; column <= sumKey.length; column++) {
+                hash = Hashing.combine(hash, pool.hash(sums.get(sumRow, column)));
+            }
+            checksum += hash;
+        }
+        return checksum;
     }
 
     /** Forgets the sum of a cell that is about to lose its error. */

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import java.util.stream.Stream;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Hashing;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sum of the hashes of one shard's table rows, by which pools compare their tables. The sum over all shards depends only on the rows. It
+ * The sum of the hashes of one shard's table rows, missed updates and {@link OverflowSums}, by which pools compare their tables. The sum over all shards depends only on the rows. It
  * scans a part of them after each step, without waiting for runs, and is in no checkpoint.
  *
  * <p>Invariant: a scan's sum covers exactly the current rows below its cursor, so a change counts only if its position is below that.
@@ -44,7 +45,14 @@ public final class TableChecksum {
 
     /** Returns the sum at the last timestamp, or null unless the scans are complete. */
     public @Nullable Long findSum() {
-        return isComplete ? scans.values().stream().mapToLong(scan -> scan.sum).sum() : null;
+        return isComplete ? scans.values().stream().mapToLong(scan -> scan.sum + hashOverflowSums(scan)).sum() : null;
+    }
+
+    /** An overflowed cell's sum changes without a delta, so these are read each time. */
+    private long hashOverflowSums(Scan scan) {
+        return tables.getTable(scan.definition.id()) instanceof KeyedTable table
+                ? table.getOverflowSums().computeChecksum(Hashing.combine(Hashing.SEED, ~scan.definition.id()))
+                : 0;
     }
 
     /** Must see each delta of the tables. */
@@ -63,7 +71,7 @@ public final class TableChecksum {
                 .removeIf(entry -> !(catalog.findRelation(entry.getKey()) instanceof CatalogTable)
                         || !tables.getTable(entry.getKey()).getDefinition().equals(entry.getValue().definition));
         remainingWordCount = STEP_WORD_COUNT;
-        isComplete = catalog.getTables().stream()
+        isComplete = Stream.concat(catalog.getTables().stream(), Stream.of(Catalog.MISSED_UPDATES))
                 .map(table -> tables.getTable(table.id()))
                 .allMatch(this::tryCompleteScan);
     }

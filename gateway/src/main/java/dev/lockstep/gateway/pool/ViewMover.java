@@ -66,6 +66,8 @@ public final class ViewMover {
             LOGGER.warn("Canceling the move of viewId={} to pool={}: {}", viewId, targetPool, cause.message());
             return placement.cancelMove();
         }
-        return isActive ? placement.finishMove(catalog.getVersion() + 1) : placement;
+        // A feed that had left a pool with wrong tables would keep that pool's rows, since only the pool's cursors end.
+        boolean canLeave = !pools.openReader(placement.pool()).workers().mayBeUnchecked();
+        return isActive && canLeave ? placement.finishMove(catalog.getVersion() + 1) : placement;
     }
 }

@@ -84,6 +84,7 @@ public final class WorkerClient {
 
     private final int treeRotation;
     private Topology topology = Topology.INITIAL;
+    private boolean hasTopologyReply;
     private long checkedTimestamp;
     private CompletableFuture<?> outputRecovery = CompletableFuture.completedFuture(true);
     private LongConsumer discardListener = _ -> {};
@@ -133,6 +134,11 @@ public final class WorkerClient {
     /** Has the replicas scan for a write, and completes {@code result}. The caller may do that first, which stops the scan. */
     public void runPrescan(PrescanRequest request, CompletableFuture<Void> result) {
         prescans.runPrescan(topology.serving(), request, result);
+    }
+
+    /** Returns whether the pool's topology has not arrived, or {@link Topology#isUnchecked}. */
+    public boolean mayBeUnchecked() {
+        return !hasTopologyReply || topology.isUnchecked();
     }
 
     /** See {@link OutputSeal#discardedTimestamp}. */
@@ -479,6 +485,7 @@ public final class WorkerClient {
                 coordinator.getTopology(topology.version(), liveOutput.getPublishedSeal(), heldTimestamp.getAsLong()),
                 update -> {
                     adoptTopology(update.topology());
+                    hasTopologyReply = true;
                     environment.getScheduler().schedule(TOPOLOGY_POLL_INTERVAL, this::pollTopology);
                 },
                 _ -> pollTopology());

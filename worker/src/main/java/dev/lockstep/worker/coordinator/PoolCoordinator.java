@@ -374,23 +374,18 @@ final class PoolCoordinator {
                 : "the log cannot retain the input since its checkpoint";
     }
 
-    /** Returns whether this pool has tables from a release without checksums of its votes, which have not been compared yet. */
-    boolean isUnchecked() {
-        return !Pools.isDefault(pool) && topology.serving() != null && topology.voteOffset() == null;
-    }
-
     /** Compares this pool with the default one, whose outcomes the clients get. */
     private PoolChecksums.@Nullable Difference findDifference() {
         return checksums.findDifference(cluster.getDefaultPool().checksums);
     }
 
     private Topology advanceComparison(Topology current) {
-        PoolChecksums.Difference difference = isUnchecked() ? findDifference() : null;
+        PoolChecksums.Difference difference = topology.isUnchecked() ? findDifference() : null;
         if (difference != null && Boolean.TRUE.equals(difference.hasSameTables())) {
             LOGGER.info("The tables of pool={} equal those of the default pool", pool);
             return current.withVoteOffset(difference.voteOffset()).withComparingTables(false);
         }
-        return current.withComparingTables(Pools.isDefault(pool) ? cluster.hasUncheckedPool() : isUnchecked());
+        return current.withComparingTables(Pools.isDefault(pool) ? cluster.hasUncheckedPool() : topology.isUnchecked());
     }
 
     /** Ends all layouts and leases. Workers that remain or return start from a new seed. */

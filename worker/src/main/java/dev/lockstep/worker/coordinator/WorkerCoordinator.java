@@ -78,7 +78,7 @@ public final class WorkerCoordinator {
     }
 
     boolean hasUncheckedPool() {
-        return pools.values().stream().anyMatch(PoolCoordinator::isUnchecked);
+        return pools.values().stream().anyMatch(pool -> pool.getTopology().isUnchecked());
     }
 
     boolean hasResponsiveWorker(Address worker) {

@@ -232,6 +232,11 @@ public record Topology(
         return copyWith(draft -> draft.formerGroupCount = groupCount);
     }
 
+    /** Returns whether this pool has tables from a release without checksums of its votes, which have not been compared yet. */
+    public boolean isUnchecked() {
+        return !Pools.isDefault(pool) && serving != null && voteOffset == null;
+    }
+
     public Topology withVoteOffset(@Nullable Long offset) {
         return copyWith(draft -> draft.voteOffset = offset);
     }
