@@ -13,5 +13,9 @@ also defer rescalings of state without repeated values.
 
 **Cost.** The excess is an estimate. With several tables that repeat values, a rescaling can wait for more space than it needs.
 
-**Test.** `FullLogDisksTest.checkpointsAfterARescalingThatCopiesRepeatedTextsToMoreShards`. As an expected failure it required the switch with space for only the old checkpoint's size, which cannot hold the new one.
-It now requires that the rescaling waits while checkpoints continue, and that a checkpoint follows the switch once the reported space is added.
+**The first reported shortfall was too small,** since it preceded that measurement, so an operator had to add space twice. The test had been changed to allow that, and an independent model-run review found it weaker.
+Before a measurement, the status now adds an upper bound: the stored values times the shards into which one is split, but at most the bytes in all cells. It is 0 without repeats, and defers no attempt.
+Measuring first was rejected, because an attempt retains its checkpoint and input on disks that are nearly full.
+
+**Tests.** `FullLogDisksTest.checkpointsAfterARescalingThatCopiesRepeatedTextsToMoreShards` has its first form again: the growth and a checkpoint must follow once the first reported space is added.
+`abandonsARescalingWithSpaceOnlyForTheOldCheckpointOfRepeatedTexts` has the check before the switch.

@@ -6,8 +6,8 @@
 
 **Fix.** Below a heap of 1 GB the bound shrinks in proportion. The worker ran out of heap in 3 of 3 runs before, and in none of 3 afterward.
 
-**Limit.** The bound is still for each shard, so many threads on a small heap multiply it.
+That bound was still for each shard, so many threads multiplied it. The open shards of a worker now divide 3/32 of its heap, also during a rescaling.
 
-**Cost.** Large timestamps allocate more arrays on such a heap.
+**Cost.** Large timestamps allocate more arrays if the heap has less than 512 MB for each shard.
 
 **Test.** `ArrayPoolTest`.

@@ -46,6 +46,7 @@ import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.dataflow.write.WriteVote;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.state.SharedValueSize;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
@@ -127,7 +128,14 @@ public final class Shard implements AutoCloseable {
         extraOutbox = new Outbox(shardCount, store.getPool());
         routes = Routes.createSeparate(shardCount);
         ShardContext context = new ShardContext(
-                shardIndex, shardCount, this::getLimits, store, new Scratch(), errors, timer, this::reportFailure);
+                shardIndex,
+                shardCount,
+                this::getLimits,
+                store,
+                new Scratch(configuration.memoryBudget()::getStoreCount),
+                errors,
+                timer,
+                this::reportFailure);
         heap = context.scratch().getHeap();
         heap.attachShard(store.getAllocator(), timer::getRunningOperator, this::reportFailure);
         GrowthLimiter.limitShard(context);
@@ -442,9 +450,9 @@ public final class Shard implements AutoCloseable {
         return store.getPinnedTimestamp();
     }
 
-    /** See {@link StateStore#getSharedValueBytes}. */
-    public long getSharedValueBytes() {
-        return store.getSharedValueBytes();
+    /** See {@link StateStore#getSharedValueSize}. */
+    public SharedValueSize getSharedValueSize() {
+        return store.getSharedValueSize();
     }
 
     /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */

@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.lockstep.core.Values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.change.ChangeSegment;
@@ -10,6 +8,7 @@ import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.expression.Expression;
@@ -22,6 +21,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the checksum of shards whose scans run beside random writes with that of other shards, which scan the same rows at rest. */
 final class TableChecksumTest {

@@ -1,9 +1,9 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.dataflow.write.VoteChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.Pools;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.WorkerState;
@@ -42,7 +42,8 @@ class UncheckedPoolTest {
     }
 
     private static boolean hasMoved(Catalog catalog) {
-        return Pools.isDefault(catalog.getPlacement(catalog.getRelation("total").id()).pool());
+        return Pools.isDefault(
+                catalog.getPlacement(catalog.getRelation("total").id()).pool());
     }
 
     /** Returns once the gateways have the change, and a whole interval of the comparison remains. */

@@ -82,7 +82,7 @@ public final class StateStore implements AutoCloseable {
     private long runTimestamp = ChunkLog.NO_LEASE;
 
     private @Nullable Pin capturePin;
-    private long sharedValueBytes;
+    private SharedValueSize sharedValueSize = SharedValueSize.ZERO;
 
     /** Keeps a timestamp readable until it is closed. */
     public final class Pin implements AutoCloseable {
@@ -127,7 +127,16 @@ public final class StateStore implements AutoCloseable {
         this.bufferHeap = new BlockHeap(allocator, MemoryUse.BUFFERS, Residency.COLD);
         // Every table refers to the pool and the probe buffers, so they are reachable for as long as any of the memory
         // is.
-        this.cleanable = CLEANER.register(ownsPool ? pool : probeBuffers, allocator::close);
+        this.cleanable = CLEANER.register(ownsPool ? pool : probeBuffers, countOpenStore(allocator));
+    }
+
+    /** Counts a store in its budget, and returns the action that closes it. */
+    private static Runnable countOpenStore(Allocator allocator) {
+        allocator.getBudget().addStoreCount(1);
+        return () -> {
+            allocator.close();
+            allocator.getBudget().addStoreCount(-1);
+        };
     }
 
     /** Returns an empty array under the budget, for derived state that no checkpoint holds. */
@@ -185,9 +194,9 @@ public final class StateStore implements AutoCloseable {
         return horizon;
     }
 
-    /** Returns a recent upper bound on the {@link SharedValues} of a full checkpoint, which has each once for each table. */
-    public long getSharedValueBytes() {
-        return sharedValueBytes;
+    /** Returns a recent measurement. */
+    public SharedValueSize getSharedValueSize() {
+        return sharedValueSize;
     }
 
     /** Returns the oldest pinned timestamp, or {@link Long#MAX_VALUE}. */
@@ -225,10 +234,11 @@ public final class StateStore implements AutoCloseable {
         horizon = Math.max(horizon, Math.min(newHorizon, getPinnedTimestamp()));
         if (timestamp / RECLAIM_INTERVAL_MILLIS != newTimestamp / RECLAIM_INTERVAL_MILLIS) {
             reclaimRemovedRows();
-            sharedValueBytes = tables.values().stream()
-                    .mapToLong(table -> Math.min(
-                            table.getTracker().getSharedValueBytes(), getPool().getSizeBytes()))
-                    .sum();
+            sharedValueSize = tables.values().stream()
+                    .map(table -> table.getTracker().getSharedValueBytes())
+                    .map(cellBytes ->
+                            new SharedValueSize(Math.min(cellBytes, getPool().getSizeBytes()), cellBytes))
+                    .reduce(SharedValueSize.ZERO, SharedValueSize::addSize);
         }
         long elapsedMillis = newTimestamp - timestamp;
         timestamp = newTimestamp;

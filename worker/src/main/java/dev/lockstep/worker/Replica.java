@@ -9,6 +9,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.PoolStep;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.state.SharedValueSize;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.chunk.ChunkLog;
@@ -109,7 +110,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private long completedTimestamp;
 
     private long flaggedTimestamp;
-    private long sharedValueBytes;
+    private SharedValueSize sharedValueSize = SharedValueSize.ZERO;
     private long pinnedTimestamp = Long.MAX_VALUE;
     private boolean hasOtherSemantics = true;
     private boolean isYielding;
@@ -262,7 +263,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 votes,
                 heap.getLimitBytes(),
                 pinnedTimestamp,
-                sharedValueBytes,
+                sharedValueSize,
                 groupIndex);
     }
 
@@ -495,8 +496,9 @@ final class Replica implements ReplicaSupervisor.Listener {
                 .orElseThrow();
         pinnedTimestamp =
                 steps.stream().mapToLong(FinishedStep::pinnedTimestamp).max().orElseThrow();
-        sharedValueBytes =
-                steps.stream().mapToLong(FinishedStep::sharedValueBytes).sum();
+        sharedValueSize = steps.stream()
+                .map(FinishedStep::sharedValueSize)
+                .reduce(SharedValueSize.ZERO, SharedValueSize::addSize);
         PoolStep poolStep = record.findStep(topology.pool());
         if (poolStep == null) {
             startNextStep();

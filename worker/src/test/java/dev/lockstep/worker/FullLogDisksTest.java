@@ -411,35 +411,60 @@ class FullLogDisksTest {
     @Test
     void checkpointsAfterARescalingThatCopiesRepeatedTextsToMoreShards() {
         try (TestCluster cluster = new TestCluster(1, 2)) {
-            checkpointDocuments(cluster);
-            cluster.changeCatalog("CREATE MATERIALIZED VIEW repeated AS SELECT count(*) FROM"
-                    + " (SELECT DISTINCT a.id, b.body FROM documents a JOIN documents b ON a.id % 6 = b.id % 6) pairs");
-            // The older checkpoints are deleted meanwhile, so that no space becomes free later.
-            cluster.runForSeconds(240);
-            limitFreeBytes(cluster, FREE_BYTES);
-            cluster.runForSeconds(2);
-            requestRescaling(cluster, true);
-            cluster.runForSeconds(STALL_SECONDS);
-            long missingBytes = cluster.getStatus().rescalingMissingLogBytes();
-            assertThat(missingBytes).isPositive();
+            requestGrowthWithRepeatedTexts(cluster);
 
-            long freeBytes = FREE_BYTES + missingBytes + (2 << 20);
-            limitFreeBytes(cluster, freeBytes);
+            verifyGrowthWithReportedSpace(cluster, FREE_BYTES);
+        }
+    }
+
+    @Test
+    void abandonsARescalingWithSpaceOnlyForTheOldCheckpointOfRepeatedTexts() {
+        try (TestCluster cluster = new TestCluster(1, 2)) {
+            requestGrowthWithRepeatedTexts(cluster);
+            SimulatedNode added = cluster.getWorkers().getLast();
+            added.setComputeDelay(Duration.ofSeconds(1));
+            long freeBytes = FREE_BYTES;
+            while (cluster.getStatus().pendingGroupCount() == null) {
+                freeBytes += 2 << 20;
+                limitFreeBytes(cluster, freeBytes);
+                cluster.runForSeconds(3);
+                assertThat(cluster.getStatus().groupCount()).isEqualTo(1);
+            }
+            added.setComputeDelay(Duration.ZERO);
+
             cluster.runForSeconds(STALL_SECONDS);
+
             assertCheckpointCompletes(cluster);
             assertThat(cluster.getStatus().groupCount()).isEqualTo(1);
-            long addedBytes = cluster.getStatus().rescalingMissingLogBytes();
-            assertThat(addedBytes).isBetween(1L, 2L * ROW_COUNT * BODY_BYTES);
-
-            limitFreeBytes(cluster, freeBytes + addedBytes + (2 << 20));
-            cluster.waitUntil(status -> status.groupCount() == 2);
-            long switchTimestamp = cluster.getClient().getPublishedTimestamp();
-            cluster.runForSeconds(60);
-
-            assertThat(cluster.getStatus().checkpointTimestamp())
-                    .as("the checkpoint after a rescaling with repeated texts")
-                    .isGreaterThan(switchTimestamp);
+            assertThat(cluster.getStatus().rescalingMissingLogBytes()).isBetween(1L, 2L * ROW_COUNT * BODY_BYTES);
+            verifyGrowthWithReportedSpace(cluster, freeBytes);
         }
+    }
+
+    private static void requestGrowthWithRepeatedTexts(TestCluster cluster) {
+        checkpointDocuments(cluster);
+        cluster.changeCatalog("CREATE MATERIALIZED VIEW repeated AS SELECT count(*) FROM"
+                + " (SELECT DISTINCT a.id, b.body FROM documents a JOIN documents b ON a.id % 6 = b.id % 6) pairs");
+        // The older checkpoints are deleted meanwhile, so that no space becomes free later.
+        cluster.runForSeconds(240);
+        limitFreeBytes(cluster, FREE_BYTES);
+        cluster.runForSeconds(2);
+        requestRescaling(cluster, true);
+        cluster.runForSeconds(STALL_SECONDS);
+    }
+
+    private static void verifyGrowthWithReportedSpace(TestCluster cluster, long freeBytes) {
+        long missingBytes = cluster.getStatus().rescalingMissingLogBytes();
+        assertThat(missingBytes).isPositive();
+
+        limitFreeBytes(cluster, freeBytes + missingBytes + (2 << 20));
+        cluster.waitUntil(status -> status.groupCount() == 2);
+        long switchTimestamp = cluster.getClient().getPublishedTimestamp();
+        cluster.runForSeconds(60);
+
+        assertThat(cluster.getStatus().checkpointTimestamp())
+                .as("the checkpoint after a rescaling with repeated texts")
+                .isGreaterThan(switchTimestamp);
     }
 
     @Test

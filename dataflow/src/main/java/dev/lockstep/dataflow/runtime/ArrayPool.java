@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -12,24 +13,23 @@ import java.util.stream.Stream;
  */
 final class ArrayPool<T> {
     private static final long MAX_POOLED_ELEMENTS = 1 << 22;
-    /** No budget counts the pooled arrays, so a pool of words takes at most 1/32 of a small heap. */
-    private static final int HEAP_BYTES_PER_ELEMENT = 256;
+    /** No budget counts the pooled arrays, so the shards' pools of words together take at most 1/16 of the heap, and one of them half of that. */
+    private static final int HEAP_BYTES_PER_ELEMENT = 128;
 
     private final IntFunction<T> factory;
     private final List<Deque<T>> arraysByLengthBits =
             Stream.<Deque<T>>generate(ArrayDeque::new).limit(Integer.SIZE).toList();
-    private final long maxPooledElementCount;
+    private final long sharedElementCount;
+    private final IntSupplier shardCount;
     private long pooledElementCount;
     private long takenElementCount;
     private long peakElementCount;
 
-    ArrayPool(IntFunction<T> factory) {
-        this(factory, Runtime.getRuntime().maxMemory());
-    }
-
-    ArrayPool(IntFunction<T> factory, long heapBytes) {
+    /** @param shardCount returns the number of shards that currently share {@code heapBytes} */
+    ArrayPool(IntFunction<T> factory, long heapBytes, IntSupplier shardCount) {
         this.factory = factory;
-        this.maxPooledElementCount = Math.min(MAX_POOLED_ELEMENTS, heapBytes / HEAP_BYTES_PER_ELEMENT);
+        this.sharedElementCount = heapBytes / HEAP_BYTES_PER_ELEMENT;
+        this.shardCount = shardCount;
     }
 
     /** Returns the most elements that were in use at once. */
@@ -51,8 +51,11 @@ final class ArrayPool<T> {
 
     void returnArray(T array, int length) {
         takenElementCount -= length;
-        if (length > 0 && pooledElementCount + length <= maxPooledElementCount) {
-            pooledElementCount += length;
+        long newCount = pooledElementCount + length;
+        if (length > 0
+                && newCount <= MAX_POOLED_ELEMENTS
+                && newCount * Math.max(2, shardCount.getAsInt()) <= sharedElementCount) {
+            pooledElementCount = newCount;
             arraysByLengthBits.get(Integer.numberOfTrailingZeros(length)).addLast(array);
         }
     }

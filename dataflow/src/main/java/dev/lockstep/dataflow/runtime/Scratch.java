@@ -7,6 +7,7 @@ import dev.lockstep.core.WorkBudget;
 import dev.lockstep.state.BlockCodec;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * A stack of chunk-sized arrays. Chunks are pushed through the dataflow depth first, so an operator needs its output
@@ -22,8 +23,8 @@ public final class Scratch {
     private static final int MAX_RETAINED_BYTES = 1 << 20;
     private static final int[] ALL_ROWS = Batches.listRange(0, CHUNK_ROWS);
 
-    private final ArrayPool<long[]> wordArrays = new ArrayPool<>(long[]::new);
-    private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
+    private final ArrayPool<long[]> wordArrays;
+    private final ArrayPool<int[]> slotArrays;
     private final HeapLedger heap = new HeapLedger();
 
     private final BlockCodec codec = new BlockCodec();
@@ -33,6 +34,17 @@ public final class Scratch {
     private int unchargedRowCount;
     private int columnCount;
     private int indexCount;
+
+    public Scratch() {
+        this(() -> 1);
+    }
+
+    /** @param shardCount returns the number of open shards in this process, which divide the limit on recycled arrays */
+    public Scratch(IntSupplier shardCount) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        wordArrays = new ArrayPool<>(long[]::new, heapBytes, shardCount);
+        slotArrays = new ArrayPool<>(int[]::new, heapBytes, shardCount);
+    }
 
     /** Returns an uninitialized array, valid until the enclosing {@link #release}. */
     public long[] allocateColumn() {

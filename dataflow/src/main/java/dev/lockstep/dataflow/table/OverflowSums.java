@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow.table;
 
-import dev.lockstep.core.Hashing;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.table;
 
-import java.util.stream.Stream;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Hashing;
@@ -10,6 +9,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,11 @@ public final class TableChecksum {
 
     /** Returns the sum at the last timestamp, or null unless the scans are complete. */
     public @Nullable Long findSum() {
-        return isComplete ? scans.values().stream().mapToLong(scan -> scan.sum + hashOverflowSums(scan)).sum() : null;
+        return isComplete
+                ? scans.values().stream()
+                        .mapToLong(scan -> scan.sum + hashOverflowSums(scan))
+                        .sum()
+                : null;
     }
 
     /** An overflowed cell's sum changes without a delta, so these are read each time. */

@@ -19,7 +19,10 @@ public record TimeRange(long minimum, long maximum, long rowCount) {
 
         void addRange(TimeRange range) {
             if (range.minimum <= range.maximum) {
-                ranges.add(addedCount++ % groupSize == 0 ? range : ranges.removeLast().mergeRange(range));
+                ranges.add(
+                        addedCount++ % groupSize == 0
+                                ? range
+                                : ranges.removeLast().mergeRange(range));
             }
         }
 

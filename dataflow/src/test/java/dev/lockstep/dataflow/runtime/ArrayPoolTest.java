@@ -12,9 +12,9 @@ final class ArrayPoolTest {
     private static final int MEBIBYTE_WORD_COUNT = 1 << 17;
 
     @ParameterizedTest
-    @CsvSource({"256, 8", "1024, 32", "8192, 32"})
-    void retainsArraysInProportionToASmallHeap(long heapMebibytes, long expectedMebibytes) {
-        ArrayPool<Object> pool = new ArrayPool<>(_ -> new Object(), heapMebibytes << 20);
+    @CsvSource({"256, 1, 8", "1024, 2, 32", "8192, 16, 32", "256, 16, 1", "1024, 8, 8"})
+    void retainsArraysInProportionToASmallHeap(long heapMebibytes, int shardCount, long expectedMebibytes) {
+        ArrayPool<Object> pool = new ArrayPool<>(_ -> new Object(), heapMebibytes << 20, () -> shardCount);
         List<Object> arrays = takeArrays(pool);
 
         arrays.forEach(array -> pool.returnArray(array, MEBIBYTE_WORD_COUNT));

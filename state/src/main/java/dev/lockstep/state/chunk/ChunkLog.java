@@ -312,7 +312,7 @@ public final class ChunkLog implements ChunkScan {
 
     public void loadRun(ChunkRun run, ChunkPart part) {
         part.forEachChunk((chunk, offset) ->
-                        addresses.setAddress(run.fromSequence() + offset, versions.storeVersion(chunk, 0, 0)));
+                addresses.setAddress(run.fromSequence() + offset, versions.storeVersion(chunk, 0, 0)));
     }
 
     /**

@@ -132,7 +132,8 @@ public final class ChunkLookup implements ChunkScan {
             return log.read(sequence, readTimestamp);
         }
         BlockIndexCache.Block block = read.reader.readBlocks().getFirst();
-        return new ChunkPart(new ByteReader(block.bytes())).readChunk(sequence - read.runSequence - block.fromPosition());
+        return new ChunkPart(new ByteReader(block.bytes()))
+                .readChunk(sequence - read.runSequence - block.fromPosition());
     }
 
     private void addIndex(ChunkIndex index, KeyRanges keys) {

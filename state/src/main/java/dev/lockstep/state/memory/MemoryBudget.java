@@ -44,6 +44,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final long spillLimitBytes;
     private final List<SpillFile> spillFiles;
     private final AtomicInteger assignedFileCount = new AtomicInteger();
+    private final AtomicInteger storeCount = new AtomicInteger();
     private final HeapBudget heap;
     private final AtomicLong residentBytes = new AtomicLong();
     private final AtomicLong residentColdBytes = new AtomicLong();
@@ -83,6 +84,15 @@ public final class MemoryBudget implements AutoCloseable {
 
     public static long getDefaultHeapLimitBytes() {
         return (long) (HEAP_SHARE * Runtime.getRuntime().maxMemory());
+    }
+
+    /** Returns the number of open state stores under this budget. Each shard has one. */
+    public int getStoreCount() {
+        return storeCount.get();
+    }
+
+    public void addStoreCount(int delta) {
+        storeCount.addAndGet(delta);
     }
 
     public HeapBudget getHeap() {

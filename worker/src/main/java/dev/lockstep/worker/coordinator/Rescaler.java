@@ -2,6 +2,7 @@ package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.state.SharedValueSize;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.status.ReplicaStatus;
@@ -10,7 +11,9 @@ import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,9 +99,12 @@ final class Rescaler {
         }
         growth = new CheckpointGrowth(
                 pending.getGroupCount(),
-                Math.max(0, sumSharedValueBytes(pending) - sumSharedValueBytes(serving)),
+                Math.max(
+                        0,
+                        sumSharedValues(pending).storedBytes()
+                                - sumSharedValues(serving).storedBytes()),
                 clock.getMonotonicMillis() + GROWTH_VALIDITY_MILLIS);
-        if (!checkLogSpace(topology.checkpoint(), serving, pending.getGroupCount())) {
+        if (!checkLogSpace(topology.checkpoint(), serving, pending)) {
             return logSpace.isMeasuring() ? topology : abandonAttempt(topology, serving, pending);
         }
         if (awaitsHeldTimestamp(pending)) {
@@ -163,24 +169,28 @@ final class Rescaler {
             missingLogBytes = 0;
             return null;
         }
-        return checkLogSpace(topology.checkpoint(), serving, groupCount)
-                ? ReplicaPlacement.createLayout(
-                        topology.version() + 1, listCandidates(topology, serving), groupCount, replicaCount)
-                : null;
+        Layout planned = ReplicaPlacement.createLayout(
+                topology.version() + 1, listCandidates(topology, serving), groupCount, replicaCount);
+        return checkLogSpace(topology.checkpoint(), serving, planned) ? planned : null;
     }
 
     /**
      * Returns whether the first checkpoint of a new layout, which is a full one, fits on the log nodes. A serving layout that still owes
      * a full checkpoint is exempt: after a merge, a return to the group count of {@code checkpoint} lets increments continue.
      */
-    private boolean checkLogSpace(Checkpoint checkpoint, Layout serving, int groupCount) {
-        long addedBytes = growth.groupCount == groupCount && clock.getMonotonicMillis() < growth.expiryMillis
-                ? growth.sizeBytes
-                : 0;
+    private boolean checkLogSpace(Checkpoint checkpoint, Layout serving, Layout next) {
+        int groupCount = next.getGroupCount();
+        boolean isMeasured = growth.groupCount == groupCount && clock.getMonotonicMillis() < growth.expiryMillis;
+        long growthBytes = isMeasured ? growth.sizeBytes : 0;
         boolean hasSpace = checkpoint.manifests().size() != serving.getGroupCount()
-                || logSpace.canRewriteCheckpoint(checkpoint, addedBytes);
+                || logSpace.canRewriteCheckpoint(checkpoint, growthBytes);
+        // The reported space must suffice. The bound defers no attempt, since repeated values may stay on one shard.
+        long maxGrowthBytes = isMeasured
+                ? growthBytes
+                : sumSharedValues(serving).computeMaxGrowthBytes(serving.getShardCount(), next.getShardCount());
         boolean wasReported = missingLogBytes > 0;
-        missingLogBytes = hasSpace ? 0 : logSpace.getMissingBytes(addedBytes);
+        missingLogBytes =
+                hasSpace || logSpace.getMissingBytes(growthBytes) == 0 ? 0 : logSpace.getMissingBytes(maxGrowthBytes);
         if (missingLogBytes > 0 && !wasReported) {
             LOGGER.warn(
                     "The change to groupCount={} waits: a full checkpoint needs missingBytes={} more on each log node",
@@ -190,14 +200,15 @@ final class Rescaler {
         return hasSpace;
     }
 
-    private long sumSharedValueBytes(Layout layout) {
+    private SharedValueSize sumSharedValues(Layout layout) {
         return layout.groups().stream()
-                .mapToLong(group -> group.stream()
+                .flatMap(group -> group.stream()
                         .map(worker -> health.findReplica(layout, worker))
-                        .mapToLong(replica -> replica == null ? 0 : replica.sharedValueBytes())
-                        .max()
-                        .orElse(0))
-                .sum();
+                        .filter(Objects::nonNull)
+                        .map(ReplicaStatus::sharedValueSize)
+                        .max(Comparator.comparingLong(SharedValueSize::storedBytes))
+                        .stream())
+                .reduce(SharedValueSize.ZERO, SharedValueSize::addSize);
     }
 
     /** Returns the additional free space on each log node for which a due rescaling waits, or 0. */

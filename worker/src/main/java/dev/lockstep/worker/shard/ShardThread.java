@@ -16,6 +16,7 @@ import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.state.SharedValueSize;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.memory.CorruptStateException;
@@ -87,7 +88,7 @@ public final class ShardThread {
             long loggedFailureId,
             VoteChecksum votes,
             long pinnedTimestamp,
-            long sharedValueBytes,
+            SharedValueSize sharedValueSize,
             ControlRecord proposal) {}
 
     public ShardThread(
@@ -275,7 +276,7 @@ public final class ShardThread {
                 control.getLoggedFailureId(),
                 control.getVoteChecksum(),
                 getShard().getPinnedTimestamp(),
-                getShard().getSharedValueBytes(),
+                getShard().getSharedValueSize(),
                 control.proposeControl());
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.worker.status;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.write.VoteChecksum;
+import dev.lockstep.state.SharedValueSize;
 import java.util.List;
 import java.util.Map;
 
@@ -20,7 +21,6 @@ import java.util.Map;
  * @param checksums by timestamp: at the last checkpoint, and in a pending layout also at the seal
  * @param heapLimitBytes its {@code max_operator_heap}
  * @param pinnedTimestamp the oldest timestamp that leases keep readable on all its shards, or {@link Long#MAX_VALUE}
- * @param sharedValueBytes an upper bound on the long values in a full checkpoint of its shards
  */
 public record ReplicaStatus(
         long generation,
@@ -40,7 +40,7 @@ public record ReplicaStatus(
         VoteChecksum votes,
         long heapLimitBytes,
         long pinnedTimestamp,
-        long sharedValueBytes,
+        SharedValueSize sharedValueSize,
         int groupIndex) {
 
     public OutputChecksum getChecksum(long timestamp) {

@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.state.SharedValueSize;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
@@ -102,7 +103,7 @@ class CheckpointSchedulerTest {
                 VoteChecksum.NONE,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
-                0,
+                SharedValueSize.ZERO,
                 0);
         return new Heartbeats.Entry(
                 new WorkerStatus(
