@@ -11,4 +11,4 @@ every default that it cannot prove to be non-NULL. Constant defaults stay unchec
 
 **Limit.** The replay of a table for `AS OF` does not follow revisions, so in the minute after the upgrade it can show the error for a NULL that 0.2.0 has stored.
 
-**Test.** `ConcurrentSchemaChangeTest.storesNoNullForAnAddedNotNullColumnThatAnInsertLacks`.
+**Test.** `ConcurrentColumnChangeTest.storesNoNullForAnAddedNotNullColumnThatAnInsertLacks`.

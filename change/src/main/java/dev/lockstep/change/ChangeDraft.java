@@ -237,7 +237,7 @@ public final class ChangeDraft {
         if (evaluator == null) {
             Expression value = target.get().defaults().get(column);
             timeDependentDefaults.set(column, Expressions.containsNow(value));
-            evaluator = Evaluator.create(Expressions.bindNow(value, 0), builder.getPool());
+            evaluator = Evaluator.create(Expressions.bindNow(value, target.get().checkMillis()), builder.getPool());
             defaultEvaluators[column] = evaluator;
             defaultFingerprints[column] = computeFingerprint(value);
         }
@@ -250,7 +250,7 @@ public final class ChangeDraft {
             }
             deferredColumns.set(column);
         }
-        putWord(Role.VALUE, column, evaluator.evaluate(columnWords));
+        putWord(Role.VALUE, column, ValueChecker.checkDefault(table, column, evaluator.evaluate(columnWords)));
         if (timeDependentDefaults.get(column)) {
             columnWords[column] = defaultFingerprints[column];
         }

@@ -67,6 +67,23 @@ public final class ValueChecker {
         return word >= minWord && word <= maxWord;
     }
 
+    /** Returns the word that a column's default has yielded, and throws if it is an error or a forbidden NULL. */
+    public static long checkDefault(TableDefinition table, int columnIndex, long word) {
+        boolean violatesNotNull =
+                word == Words.NULL && !table.columns().get(columnIndex).nullable();
+        if (violatesNotNull) {
+            new ValueChecker(table, columnIndex).checkWord(word, false, new ValuePool());
+        } else if (Words.isError(word)) {
+            ErrorCode error = Words.toError(word);
+            throw LockstepException.format(
+                    error,
+                    "the default of %s fails with error=%s; give a value, or change the default",
+                    new ValueChecker(table, columnIndex).describeColumn(),
+                    error.getWireName());
+        }
+        return word;
+    }
+
     static void checkAddable(TableDefinition table, int columnIndex) {
         DataType type = table.columns().get(columnIndex).type();
         if (!type.isInteger() && type.kind() != TypeKind.NUMERIC && type.kind() != TypeKind.DOUBLE) {

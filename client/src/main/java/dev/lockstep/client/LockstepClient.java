@@ -199,7 +199,8 @@ public final class LockstepClient implements AutoCloseable {
         return new TargetTable(
                 table,
                 new ByteReader(description.defaults()).readList(ExpressionCodec::read),
-                description.minInsertWidth());
+                description.minInsertWidth(),
+                0);
     }
 
     private QueryResult toQueryResult(RequestChannel.Reply reply) {

@@ -1,13 +1,11 @@
 package dev.lockstep.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.Commit;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Producer;
 import dev.lockstep.client.Transaction;
-import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.query.SqlSession;
@@ -244,21 +242,6 @@ class ConcurrentSchemaChangeTest {
                         .set("id", 1)
                         .add("fee", 7))))
                 .isEqualTo("outcome_unknown");
-    }
-
-    @Test
-    void storesNoNullForAnAddedNotNullColumnThatAnInsertLacks() {
-        TableDefinition old = client.getTable(name);
-        execute("""
-                ALTER TABLE @ ADD tier int NOT NULL DEFAULT 1;
-                ALTER TABLE @ ALTER tier SET DEFAULT CASE WHEN now() < '2000-01-01' THEN 1 END""");
-
-        try (Producer producer = client.createProducer(name)) {
-            producer.beginTransaction().insert(old).set("id", 1).commit().join();
-        }
-
-        assertThatThrownBy(() -> client.query("SELECT tier FROM " + name).toList())
-                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_NULL_VIOLATION);
     }
 
     @Test

@@ -40,6 +40,8 @@ final class CopyLayoutTest {
             a text, b text         @ CSV                      @ ann|sales;billing|1/bob|x;y|2/ @ divided by '|' or by ';'
             a text, b text         @ (FORMAT text)            @ Smith, J;rent/Li;pay/          @ [Li|pay, Smith, J|rent]
             a text, b text         @ CSV HEADER               @ x;y/Smith, J;rent/Li;pay/      @ [Li|pay, Smith, J|rent]
+            a text, b text         @ CSV HEADER               @ Report; May/ann,x;y,1/bo,x;z,2/ @ divided by ',' or by ';'
+            a text, b text         @ (HEADER)                 @ Report; May/ann,x;y/bo,x;z/    @ divided by ',' or by ';'
             a int, b int           @ CSV HEADER               @ a,b,note/1,2,/                 @ [1|2]
             name text, value text  @ CSV HEADER               @ settings,/Name,Value/a,b/      @ [Name|Value, a|b]
             name text, value text  @ CSV HEADER               @ settings//Name,Value/a,b/      @ [a|b]

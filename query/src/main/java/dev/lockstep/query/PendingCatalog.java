@@ -222,13 +222,14 @@ final class PendingCatalog {
         }
     }
 
-    /** Returns the committed tables that lose their name, or that of a column, by the statements. */
+    /** Returns the committed tables that the statements take their name from, or that of a column, or rows by a stricter retention. */
     private List<CatalogTable> listReplacedTables() {
         List<CatalogTable> tables = new ArrayList<>();
         for (int id : catalog.listChangedTableIds(base)) {
             if (base.findRelation(id) instanceof CatalogTable before
                     && !(catalog.findRelation(id) instanceof CatalogTable after
-                            && TableBinding.forAllColumns(before).keepsNames(after))) {
+                            && TableBinding.forAllColumns(before).keepsNames(after)
+                            && (after.retention() == null || !after.retention().isStricterThan(before.retention())))) {
                 tables.add(before);
             }
         }

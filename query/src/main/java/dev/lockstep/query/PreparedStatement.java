@@ -15,18 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param declaredTypes the types that the client gave; a missing or UNKNOWN one was inferred
  * @param catalogVersion the newest version by which the types may have been inferred
+ * @param transactionIndex identifies, within its session, the transaction that has prepared it
  */
 public record PreparedStatement(
         ParsedStatement parsed,
         List<DataType> declaredTypes,
         List<DataType> parameterTypes,
         List<Column> columns,
-        long catalogVersion) {
+        long catalogVersion,
+        long transactionIndex) {
     /** PostgreSQL's error message for a statement whose result columns DDL has changed. */
     public static final String CHANGED_RESULT_MESSAGE = "cached plan must not change result type";
 
     public PreparedStatement(ParsedStatement parsed, List<DataType> parameterTypes, List<Column> columns) {
-        this(parsed, parameterTypes, parameterTypes, columns, 0);
+        this(parsed, parameterTypes, parameterTypes, columns, 0, 0);
     }
 
     /** Describes a parameter to which {@code catalog} gives another type than its value was converted to, or returns null. */
@@ -40,11 +42,18 @@ public record PreparedStatement(
         for (int index = 0; index < parameterTypes.size(); index++) {
             DataType described = parameterTypes.get(index);
             DataType actual = actualTypes.get(index);
-            if (described.kind() != actual.kind() || described.isPaddedText() != actual.isPaddedText()) {
+            if (!keepsValues(described, actual)) {
                 return "parameter $%d was prepared as %s, but is %s".formatted(index + 1, described, actual);
             }
         }
         return null;
+    }
+
+    /** Returns whether each input that is valid for {@code described} has the same value as {@code actual}. */
+    private static boolean keepsValues(DataType described, DataType actual) {
+        return (described.isInteger() && actual.isInteger())
+                || ((described.kind() == actual.kind() || (described.isText() && actual.isText()))
+                        && described.isPaddedText() == actual.isPaddedText());
     }
 
     /** Returns whether a client that has this statement's description reads {@code actual} under the right names and types. */

@@ -157,6 +157,11 @@ final class SessionTransaction implements WriteContext {
     }
 
     @Override
+    public boolean hasCatalogChanges() {
+        return findPendingCatalog() != null;
+    }
+
+    @Override
     public CatalogTable getTable(TableDefinition table, Catalog committed) {
         PendingCatalog pending = findPendingCatalog();
         if (pending != null) {

@@ -77,6 +77,11 @@ public final class SqlSession {
     private Consumer<Boolean> endHandler = _ -> {};
     private LongConsumer savepointRollbackHandler = _ -> {};
     private long savepointCount;
+    private long transactionCount;
+
+    /** The version of the cached catalog when the open transaction began. */
+    private long firstCatalogVersion;
+
     private @Nullable SessionTransaction transaction;
     private TransactionStatus status = TransactionStatus.IDLE;
     private long lastCommitTimestamp;
@@ -223,7 +228,8 @@ public final class SqlSession {
                     declaredTypes,
                     description.parameterTypes(),
                     description.resultColumns(),
-                    backend.getCachedCatalog().getVersion());
+                    backend.getCachedCatalog().getVersion(),
+                    transactionCount);
         };
         return isPlainRollback(parsed) ? runWithoutTimeout(describer) : runPreparation(describer);
     }
@@ -526,6 +532,9 @@ public final class SqlSession {
             SnapshotBinder.listSubscribedViews(statement)
                     .forEach(view -> current.checkReadable(view.plan(), binder.getLastCatalog()));
         }
+        if (prepared != null && (parsed.isWrite() || SnapshotBinder.findQuery(statement) != null)) {
+            checkConcurrentTypeChange(prepared);
+        }
         if (parsed.isWrite()
                 || statement instanceof Statement.ChangeCatalog
                 || SnapshotBinder.findQuery(statement) != null) {
@@ -617,6 +626,20 @@ public final class SqlSession {
                 "%s at timestamp=%d; read at a later timestamp",
                 change,
                 snapshot.timestamp());
+    }
+
+    /** In PostgreSQL, the locks of a Parse keep other sessions from changing its parameters' types until its transaction ends. */
+    private void checkConcurrentTypeChange(PreparedStatement prepared) {
+        if (prepared.transactionIndex() != transactionCount
+                || binder.getLastTargetCatalog().getVersion() == firstCatalogVersion
+                || openTransaction().findPendingCatalog() != null) {
+            return;
+        }
+        String change = prepared.findChangedParameter(binder.getLastCatalog(), binder.getLastTargetCatalog());
+        if (change != null) {
+            throw LockstepException.format(
+                    ErrorCode.SERIALIZATION_FAILURE, "%s after concurrent DDL; prepare the statement again", change);
+        }
     }
 
     private Statement.ChangeCatalog changeCatalog(ParsedStatement parsed, List<Literal> values) {
@@ -857,6 +880,8 @@ public final class SqlSession {
     private SessionTransaction openTransaction() {
         if (transaction == null) {
             transaction = new SessionTransaction(backend, waiter, binder, writes, settings, savepointMemory);
+            transactionCount++;
+            firstCatalogVersion = backend.getCachedCatalog().getVersion();
             settings.beginTransaction();
         }
         return transaction;

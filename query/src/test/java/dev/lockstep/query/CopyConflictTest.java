@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,6 +87,20 @@ final class CopyConflictTest {
         assertThat(findOutcome(block, "COMMIT")).isEqualTo("ok");
         assertThat(runScript(other, "SELECT id FROM archive ORDER BY id")).containsExactly("1", "2");
         assertThat(runScript(other, "SELECT id FROM events ORDER BY id")).containsExactly("10", "11");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3 days, 1 day, 40001", "3 days, 4 days, ok"})
+    void expiresNoRowThatTheCopyLacks(String oldPeriod, String newPeriod, String expectedOutcome) {
+        String retention = "ALTER TABLE events SET (retention = '%s', retention_column = at)";
+        runScript(other, "CREATE TABLE events (at timestamptz); CREATE TABLE archive (at timestamptz)");
+        runScript(other, retention.formatted(oldPeriod));
+        runScript(block, "BEGIN; INSERT INTO archive VALUES (now()); INSERT INTO archive TABLE events");
+        runScript(other, "INSERT INTO events VALUES (now() - interval '2 days')");
+
+        assertThat(findOutcome(block, retention.formatted(newPeriod) + "; COMMIT"))
+                .isEqualTo(expectedOutcome);
+        assertThat(runScript(other, "TABLE events")).hasSize(1);
     }
 
     private void createTables(String key) {

@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.findOutcome;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.lockstep.dataflow.read.ReadPage;
@@ -73,6 +74,21 @@ final class IndexTest {
             assertThat(readPages(query).stream().mapToInt(ReadPage::rowCount).sum())
                     .as(query)
                     .isLessThan(query.contains("JOIN") ? 20_000 : 200);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void reportsTheErrorOfARowBeyondTheLimitWithAndWithoutAnIndex(String key) {
+        createPostings(key, 60_000);
+        for (String statement : List.of("SELECT 1", "CREATE INDEX ON postings (id)")) {
+            runScript(session, statement);
+            for (String query : List.of(
+                    "SELECT id FROM postings WHERE 1000000 / (id - 5) > 0 ORDER BY id DESC LIMIT 3",
+                    "SELECT max(id) FROM postings WHERE 1000000 / (id - 5) > 0")) {
+                assertThatThrownBy(() -> runScript(session, query), "%s; %s", statement, query)
+                        .hasMessageContaining("division by zero");
+            }
         }
     }
 

@@ -59,4 +59,22 @@ final class TableRewriteTest {
 
         assertThat(findOutcome(session, script)).as("the outcome of the load").isEqualTo("ok");
     }
+
+    @Test
+    void altersAColumnThatTheSameStatementHasAdded() {
+        runScript(session, "CREATE TABLE t AS SELECT 1 AS id");
+        runScript(
+                session,
+                "ALTER TABLE t ADD fee int NOT NULL DEFAULT 5, ALTER fee DROP DEFAULT, ALTER fee DROP NOT NULL, ALTER fee TYPE bigint");
+        runScript(session, "INSERT INTO t VALUES (2)");
+
+        assertThat(runScript(session, "TABLE t ORDER BY id")).containsExactly("1|5", "2|null");
+    }
+
+    @Test
+    void keepsANotNullThatTheSameStatementDrops() {
+        runScript(session, "CREATE TABLE t (id int); ALTER TABLE t ALTER id SET NOT NULL, ALTER id DROP NOT NULL");
+
+        assertThat(findOutcome(session, "INSERT INTO t VALUES (NULL)")).isEqualTo("23502");
+    }
 }

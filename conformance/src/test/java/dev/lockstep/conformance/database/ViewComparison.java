@@ -40,7 +40,6 @@ public final class ViewComparison implements AutoCloseable {
     private final Map<String, Mismatch> mismatchesByQuery = new LinkedHashMap<>();
     private final Set<String> nonemptyQueries = new HashSet<>();
     private final Map<String, String> oracleQueries = new HashMap<>();
-    private final Map<String, String> lazyQueries = new HashMap<>();
     private boolean comparesScales = true;
 
     public ViewComparison(int shardCount) {
@@ -60,11 +59,6 @@ public final class ViewComparison implements AutoCloseable {
     /** Makes PostgreSQL evaluate the equivalent {@code oracleQuery} instead of {@code query}, for which it has a bug. */
     public void setOracleQuery(String query, String oracleQuery) {
         oracleQueries.put(query, oracleQuery);
-    }
-
-    /** Lets the ad hoc {@code query} succeed with the rows of {@code lazyQuery}, in which PostgreSQL evaluates no row beyond a LIMIT. */
-    public void allowLazyEvaluation(String query, String lazyQuery) {
-        lazyQueries.put(query, lazyQuery);
     }
 
     private QueryResult queryExpectedResult(String query) {
@@ -211,9 +205,6 @@ public final class ViewComparison implements AutoCloseable {
     public void compareAdHocQuery(String query) {
         QueryResult expected = queryExpectedResult(query);
         QueryResult actual = lockstep.query(query);
-        if (expected instanceof Failed && actual instanceof Succeeded && lazyQueries.containsKey(query)) {
-            expected = postgres.query(lazyQueries.get(query));
-        }
         compareResults(query, expected, actual, "ad hoc");
         if (expected instanceof Succeeded expectedRows && actual instanceof Succeeded actualRows) {
             boolean hasWrongOrder = hasTotalOrder(query, expectedRows.names().size())

@@ -140,8 +140,6 @@ final class RandomScenario {
                 String viewName = "v" + viewCount++;
                 queries.put(viewName, query.text());
                 distinctQueries.add(query.text());
-                ShortcutViewGenerator.findLazyQuery(query.text())
-                        .ifPresent(lazyQuery -> comparison.allowLazyEvaluation(query.text(), lazyQuery));
                 workload.addView(viewName, query);
             }
         }

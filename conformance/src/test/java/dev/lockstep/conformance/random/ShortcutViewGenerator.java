@@ -1,7 +1,6 @@
 package dev.lockstep.conformance.random;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -41,13 +40,6 @@ final class ShortcutViewGenerator {
                         IntStream.range(outputCount, KEYS.size())
                                 .mapToObj(index -> generateEquality(KEYS.get(index)))
                                 .collect(Collectors.joining(" AND ")));
-    }
-
-    /** For a top-k whose filter can fail, returns the query that reads the rows in their order, as an index does. */
-    static Optional<String> findLazyQuery(String query) {
-        return query.contains("AND amount / divisor > 1 ORDER BY 3 DESC, 1 LIMIT")
-                ? Optional.of(query.replace("FROM t ", "FROM (SELECT * FROM t ORDER BY amount DESC, id OFFSET 0) t "))
-                : Optional.empty();
     }
 
     private String generateFailingTopK() {

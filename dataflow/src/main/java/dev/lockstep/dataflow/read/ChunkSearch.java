@@ -147,7 +147,8 @@ final class ChunkSearch {
         IndexConditions conditions = IndexConditions.forRead(request.filter(), pool);
         filterKeys =
                 ChunkKeys.findKeys(table.getIndexes(), table.getDefinition().columns(), conditions, pool);
-        if (request.reduction() instanceof Reduction.FirstRows first
+        Reduction.FirstRows first = Reduction.findColumnOrder(request.reduction(), request.filter());
+        if (first != null
                 && first.ordering().getFirst().expression() instanceof ColumnReference column
                 && ChunkKeys.selectOrderedIndex(table.getIndexes(), conditions, column)
                         .isPresent()) {

@@ -4,8 +4,10 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCodec;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.SortKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query does with the rows of a scan, so that a page may hold fewer rows with the same effect. A reader may ignore it.
@@ -21,6 +23,18 @@ public sealed interface Reduction {
      */
     record Groups(List<Expression> keys, List<Expression.ColumnReference> columns, List<Integer> summedColumns)
             implements Reduction {}
+
+    /**
+     * Returns {@code reduction} if a search by the column of its first sort key may skip the later rows, and otherwise null. A filter that can fail must
+     * see all rows, or its error would depend on the indexes and on the relation's size.
+     */
+    static @Nullable FirstRows findColumnOrder(@Nullable Reduction reduction, Expression filter) {
+        return reduction instanceof FirstRows first
+                        && first.ordering.getFirst().expression() instanceof Expression.ColumnReference
+                        && !Expressions.isFallible(filter)
+                ? first
+                : null;
+    }
 
     static void write(Reduction reduction, ByteWriter writer) {
         switch (reduction) {

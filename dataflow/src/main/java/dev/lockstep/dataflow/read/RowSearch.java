@@ -36,10 +36,7 @@ final class RowSearch {
     /** Returns at least the stored rows that the request needs, or null if the search {@link #isPending} or all rows must be scanned. */
     @Nullable
     Batch findRows(@Nullable RowIndexes indexes, SearchCache<ExtremeRowScan> scans) {
-        Reduction.FirstRows first = request.reduction() instanceof Reduction.FirstRows sorted
-                        && sorted.ordering().getFirst().expression() instanceof ColumnReference
-                ? sorted
-                : null;
+        Reduction.FirstRows first = Reduction.findColumnOrder(request.reduction(), request.filter());
         Batch rows = indexes == null ? null : lookUpRows(indexes, first);
         return rows != null || first == null ? rows : scanFirstRows(first, scans);
     }

@@ -110,7 +110,7 @@ public record ValidSegment(
                 id -> tablesById.computeIfAbsent(id, resolver),
                 id -> catalog.getTable(id).getOriginalColumnCount()));
         List<TableUse> uses = TableUse.listUses(validator.getChanges(), catalog);
-        uses.forEach(use -> use.checkTable(catalog));
+        uses.forEach(use -> use.checkDeferredDefaults(use.checkTable(catalog), System.currentTimeMillis()));
         List<TableDefinition> tables = List.copyOf(tablesById.values());
         long rowBytes = estimateRowBytes(validator.getChanges(), tables);
         long maxColumnCount = 0;

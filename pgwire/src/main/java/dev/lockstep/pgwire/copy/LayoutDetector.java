@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +163,7 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
 
     /**
      * Selects another delimiter only if it alone gives every record the right number of fields. It is never the comma, which
-     * is common within numbers and names. Throws if another also divides the header or, without one, the rows: the declared one any, or a common one all.
+     * is common within numbers and names. Throws if another divides all rows, or the header, which may be a title; without a header, also if the declared one divides any row.
      */
     private char detectDelimiter(int fromIndex) {
         int[] matching = (options.delimiter() + COMMON_DELIMITERS)
@@ -174,16 +175,16 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
         if (columns.size() == 1 || matching.length != 1 || matching[0] == ',' || matching[0] == options.delimiter()) {
             return options.delimiter();
         }
-        int[] indexes = listRowIndexes(fromIndex)
-                .limit(options.header() ? 1 : Long.MAX_VALUE)
-                .toArray();
+        int[] indexes = listRowIndexes(fromIndex).toArray();
+        int firstRow = options.header() ? 1 : 0;
         for (char other : (options.delimiter() + COMMON_DELIMITERS).toCharArray()) {
-            long dividedCount = Arrays.stream(indexes)
-                    .filter(index -> splitRecord(index, other).size() > 1)
-                    .count();
-            if (other != matching[0]
-                    && dividedCount > 0
-                    && (other == options.delimiter() || dividedCount == indexes.length)) {
+            IntPredicate isDivided = index -> splitRecord(index, other).size() > 1;
+            boolean dividesAllRows = indexes.length > firstRow
+                    && Arrays.stream(indexes).skip(firstRow).allMatch(isDivided);
+            boolean dividesOther = options.header()
+                    ? isDivided.test(indexes[0])
+                    : other == options.delimiter() && Arrays.stream(indexes).anyMatch(isDivided);
+            if (other != matching[0] && (dividesAllRows || dividesOther)) {
                 throw CopyLayout.createAmbiguityError(other, (char) matching[0]);
             }
         }

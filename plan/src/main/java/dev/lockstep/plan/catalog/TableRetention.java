@@ -6,6 +6,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,14 @@ public record TableRetention(
         return zone == null || zone.isUtc() || Words.isInfinite(timeMicros)
                 ? timeMicros
                 : zone.toLocal(timeMicros - zone.getOffsetMicrosOfLocal(timeMicros));
+    }
+
+    /** Returns whether a row may expire earlier than under {@code previous}, which is null for a table without a retention. */
+    public boolean isStricterThan(@Nullable TableRetention previous) {
+        return previous == null
+                || previous.columnIndex != columnIndex
+                || !Objects.equals(previous.zone, zone)
+                || period.compareTo(previous.period) < 0;
     }
 
     public boolean hasExpired(long timeMicros, long timestamp) {

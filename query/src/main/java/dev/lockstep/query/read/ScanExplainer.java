@@ -61,8 +61,8 @@ record ScanExplainer(Catalog catalog, List<ShardStatistics> shards) {
                         ? ChunkKeys.selectIndexes(indexes, relation.columns(), conditions)
                         : RowIndexes.selectIndexes(indexes, conditions))
                 .forEach(index -> purposes.put(index, "filtered by"));
-        if (reduction instanceof Reduction.FirstRows first
-                && first.ordering().getFirst().expression() instanceof ColumnReference column) {
+        Reduction.FirstRows ordered = Reduction.findColumnOrder(reduction, scan.filter());
+        if (ordered != null && ordered.ordering().getFirst().expression() instanceof ColumnReference column) {
             (isKeyless
                             ? ChunkKeys.selectOrderedIndex(indexes, conditions, column)
                             : RowIndexes.selectOrderedIndex(indexes, conditions, column.index()))

@@ -23,6 +23,7 @@ import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.query.budget.QueryMemory;
+import dev.lockstep.sql.query.TransactionTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -140,8 +141,20 @@ final class OutcomePredictor implements AutoCloseable {
     void redefineTable(CatalogTable table) {
         TableState state = tables.computeIfAbsent(table.id(), _ -> new TableState(table.definition()));
         state.definition = table.definition();
-        state.paddingValues = table.listColumnValues(table.getOriginalColumnCount());
+        state.paddingValues = listPaddingValues(table);
         restartEvaluation();
+    }
+
+    /** The workers pad with the committed defaults, and with the initial values of the columns that the transaction's own DDL adds. */
+    private List<Expression> listPaddingValues(CatalogTable table) {
+        List<Expression> values = new ArrayList<>(table.listColumnValues(table.getOriginalColumnCount()));
+        if (!context.get().hasCatalogChanges()) {
+            List<Expression> defaults = table.defaults();
+            for (int index = table.getOriginalColumnCount(); index < values.size(); index++) {
+                values.set(index, TransactionTime.bindNow(defaults.get(index)));
+            }
+        }
+        return values;
     }
 
     /** Notes that a registered change of {@code table} has a rule without a bounded cost. */

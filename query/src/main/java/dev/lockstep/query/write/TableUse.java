@@ -5,16 +5,19 @@ import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
+import dev.lockstep.change.ValueChecker;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.Arrays;
@@ -102,6 +105,20 @@ public record TableUse(
         Expressions.forEachNode(rule.predicate(), collector);
         rule.assignments().forEach(assignment -> Expressions.forEachNode(assignment.value(), collector));
         return inputs;
+    }
+
+    /** Throws if a default that the inserts leave to the workers would store an error at {@code nowMillis}. */
+    public void checkDeferredDefaults(CatalogTable table, long nowMillis) {
+        for (int index = 0; index < table.columns().size(); index++) {
+            Expression declared = table.declaredDefaults().get(index);
+            if ((index >= insertWidth || deferredDefaults.containsKey(index))
+                    && !(declared instanceof Expression.Now)
+                    && Expressions.containsNow(declared)) {
+                Expression value = Expressions.bindNow(table.defaults().get(index), nowMillis);
+                ValueChecker.checkDefault(
+                        table.definition(), index, Evaluator.evaluateConstant(value, new ValuePool()));
+            }
+        }
     }
 
     /** Returns the table in {@code catalog}, or throws unless the changes are valid for it. */

@@ -28,4 +28,7 @@ public interface WriteContext {
 
     /** Returns the newest definition that the transaction has of a written table, or throws a conflict if it is dropped. */
     CatalogTable getTable(TableDefinition table, Catalog committed);
+
+    /** Returns whether the transaction has DDL with an effect. */
+    boolean hasCatalogChanges();
 }

@@ -28,7 +28,6 @@ import dev.lockstep.sql.syntax.StatementSyntax.ColumnSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.DropObjects;
 import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,10 +61,7 @@ final class AlterBinder {
             notices.add("relation \"%s\" does not exist, skipping".formatted(alter.name()));
         } else {
             checkAlterable(getRelation());
-            // As in PostgreSQL, a statement can add a column under a name that it drops later.
-            alter.alterations().stream()
-                    .sorted(Comparator.comparing(action -> !(action instanceof Alteration.DropColumn)))
-                    .forEachOrdered(this::applyAlteration);
+            AlterationOrder.sortActions(alter.alterations()).forEach(this::applyAlteration);
         }
         return new Statement.ChangeCatalog(
                 "ALTER " + alter.kind().getKeywords(),

@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.syntax.Alteration;
-import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +58,7 @@ record AlterationParser(TokenStream tokens, SchemaParser definitions, Expression
         if (tokens.accept("set", "default")) {
             return new Alteration.SetDefault(name, expressions.parseExpression());
         } else if (tokens.accept("drop", "default")) {
-            return new Alteration.SetDefault(name, new NullConstant());
+            return new Alteration.SetDefault(name, null);
         } else if (tokens.accept("set", "not", "null")) {
             return new Alteration.SetNullable(name, false);
         } else if (tokens.accept("drop", "not", "null")) {

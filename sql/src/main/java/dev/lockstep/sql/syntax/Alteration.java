@@ -13,8 +13,8 @@ public sealed interface Alteration {
 
     record DropColumn(String columnName, boolean ifExists, boolean cascade) implements Alteration {}
 
-    /** SET DEFAULT, or DROP DEFAULT with the value NULL. */
-    record SetDefault(String columnName, ExpressionSyntax value) implements Alteration {}
+    /** SET DEFAULT, or DROP DEFAULT without a value. */
+    record SetDefault(String columnName, @Nullable ExpressionSyntax value) implements Alteration {}
 
     /** SET NOT NULL or DROP NOT NULL. */
     record SetNullable(String columnName, boolean isNullable) implements Alteration {}
