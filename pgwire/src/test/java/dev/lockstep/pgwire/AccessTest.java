@@ -95,6 +95,15 @@ class AccessTest {
                     .hasSize(100_000);
             assertThat(server.runClient("\\conninfo", PostgresServer.getProgram("psql"), "-X"))
                     .contains("SSL connection");
+
+            // With TLS records above 8 KiB, some of these results never arrive in libpq's asynchronous API.
+            server.runClient("""
+                    import psycopg, signal
+                    signal.alarm(50)
+                    for row_count in range(1, 70):
+                        with psycopg.connect() as connection:
+                            connection.execute(f"SELECT id, repeat('x', 960) FROM generate_series(1, {row_count}) id")
+                    """, "/usr/bin/python3");
         }
     }
 }

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,10 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
     private static final int MAX_UNAUTHENTICATED_MESSAGE_BYTES = 10_000;
     private static final int AUTHENTICATION_TIMEOUT_SECONDS = 60;
+
+    /** As in PostgreSQL. libpq may read no more of a record, and its asynchronous API then waits on the socket for the rest. */
+    private static final int MAX_TLS_RECORD_BYTES = 8 << 10;
+
     private static final int CANCEL_REQUEST = 80_877_102;
     private static final int SSL_REQUEST = 80_877_103;
     private static final int GSS_ENCRYPTION_REQUEST = 80_877_104;
@@ -139,7 +144,9 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
     private static void answerEncryptionRequest(ChannelHandlerContext context, @Nullable SslContext offeredContext) {
         context.writeAndFlush(Unpooled.copiedBuffer(offeredContext == null ? "N" : "S", US_ASCII));
         if (offeredContext != null) {
-            context.pipeline().addFirst(offeredContext.newHandler(context.alloc()));
+            SslHandler handler = offeredContext.newHandler(context.alloc());
+            handler.setWrapDataSize(MAX_TLS_RECORD_BYTES);
+            context.pipeline().addFirst(handler);
         }
     }
 
