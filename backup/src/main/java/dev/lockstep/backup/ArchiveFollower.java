@@ -3,8 +3,8 @@ package dev.lockstep.backup;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lockstep.backup.archive.Archive;
-import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.backup.archive.ObjectSeries;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
@@ -53,9 +53,7 @@ final class ArchiveFollower {
             RestorePoint.read(archive, null).installIn(cluster);
         }
         ClusterState state = cluster.fetchState();
-        Base base = archive.findBase(state.latestTimestamp());
-        lastSegment = archive.findSegment(
-                state.latestTimestamp(), base.firstSegmentNumber(), archive.findLastSegmentNumber(base));
+        lastSegment = findSegmentAt(archive, state.latestTimestamp());
         if (lastSegment.endTimestamp() < state.latestTimestamp()
                 && lastSegment.number() < archive.getSegments().findLastNumber()) {
             throw createGapError(
@@ -106,6 +104,16 @@ final class ArchiveFollower {
         long headNumber = archive.getSegments().findHeadNumber();
         return (headNumber > lastSegment.number() ? archive.getSegments().readObject(headNumber) : lastSegment)
                 .endTimestamp();
+    }
+
+    /** A base only narrows the search, so a standby that has its state does not need an intact one. */
+    private static LogSegment findSegmentAt(Archive archive, long timestamp) {
+        ObjectSeries<LogSegment> segments = archive.getSegments();
+        return archive.findIntactBase(timestamp)
+                .map(base ->
+                        archive.findSegment(timestamp, base.firstSegmentNumber(), archive.findLastSegmentNumber(base)))
+                .orElseGet(() -> archive.findSegment(
+                        timestamp, segments.findConsecutiveStartNumber(), segments.findLastNumber()));
     }
 
     /** Returns whether there was no new segment. */

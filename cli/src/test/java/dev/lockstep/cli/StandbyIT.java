@@ -4,10 +4,16 @@ import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.client.ClientConfiguration;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.QueryOptions;
+import dev.lockstep.client.QueryResult;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.testing.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +113,34 @@ final class StandbyIT {
     }
 
     @Test
+    void keepsChangedAdministratorPasswordInStandbyWithPasswordFileOfPrimary() throws Exception {
+        startCluster("first", "--node-option archive=").getDatabase().execute("ALTER USER lockstep PASSWORD 'newer'");
+        waitUntil(() -> COMMAND.run(
+                "backup %s --data-directory %s".formatted(directory.resolve("archive"), directory.resolve("first"))));
+
+        RunningCluster second = startCluster(
+                "second", "--password-file %s --standby-of ".formatted(directory.resolve("first/password")));
+
+        assertThatThrownBy(() -> second.getDatabase().execute("SELECT 1"))
+                .hasFieldOrPropertyWithValue("SQLState", "28P01");
+        assertThat(second.getDatabase("newer").queryLong("SELECT 1")).isEqualTo(1);
+    }
+
+    @Test
+    void refusesClientLoginToFencedSynchronousPrimary() throws Exception {
+        RunningCluster first = startCluster("first", "--node-option archive-synchronous=true --node-option archive=");
+        startCluster("second", "--standby-of ");
+        ClientConfiguration configuration =
+                ClientConfiguration.fromUrl(first.getUrl("client_url").toString());
+        assertThat(runBoundedQuery(configuration).results()).hasSize(1);
+
+        COMMAND.run(formatCommand("promote", "second"));
+
+        assertThatThrownBy(() -> runBoundedQuery(configuration.withRequestTimeout(Duration.ofSeconds(2))))
+                .isInstanceOf(LockstepException.class);
+    }
+
+    @Test
     void returnsFromPromotionOfSynchronousStandbyWithoutArchive() throws Exception {
         startCluster("first", "--node-option archive=");
         waitUntil(() -> COMMAND.run("backup --verify " + directory.resolve("archive")));
@@ -155,6 +189,12 @@ final class StandbyIT {
 
     private String formatCommand(String verb, String clusterName) {
         return "cluster %s --data-directory %s".formatted(verb, directory.resolve(clusterName));
+    }
+
+    private static QueryResult runBoundedQuery(ClientConfiguration configuration) {
+        try (LockstepClient client = LockstepClient.connect(configuration)) {
+            return client.query(List.of("SELECT 1"), QueryOptions.withMaxStaleness(Duration.ofHours(1)));
+        }
     }
 
     private static void insertPosting(Database database, int amount) throws InterruptedException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.backup.SealCheck;
 import dev.lockstep.backup.Switchover;
 import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.gateway.Gateway;
 import dev.lockstep.query.SnapshotService;
 import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.LogService;
@@ -13,9 +14,12 @@ import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Address;
@@ -240,6 +244,47 @@ class ArchiveBindingTest extends ArchiveFixture {
 
         gateway.pause();
         tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        gateway.resume();
+
+        assertThatThrownBy(() -> simulation.runUntilComplete(creation, TIMEOUT))
+                .hasMessageContaining("this cluster is a standby");
+        assertThat(leases.hashSnapshots()).isZero();
+    }
+
+    @Test
+    void refusesNewSnapshotInDemotedCluster() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        waitUntilArchived();
+        Gateway gateway = workload.getEngine().pickGateway();
+        tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        simulation.runUntilComplete(gateway.fetchCatalog(), TIMEOUT);
+
+        CompletableFuture<?> creation =
+                gateway.findSnapshotService().orElseThrow().createSnapshot("closing", null, () -> {});
+
+        assertThatThrownBy(() -> simulation.runUntilComplete(creation, TIMEOUT))
+                .hasMessageContaining("this cluster was demoted");
+    }
+
+    @Test
+    void refusesSnapshotThatSpansPromotionAndDemotion() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        EngineCluster successor =
+                workload.getEngine().startSuccessor(shape, new SimulatedCluster.Site("standby-", Standby.FOLLOWING));
+        BackupTools standby = new BackupTools(successor.getCluster(), store);
+        standby.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        simulation.runFor(Duration.ofSeconds(12));
+        LeaseTable leases = standby.cluster().getSequencers().getFirst().getLeases();
+        CompletableFuture<?> creation =
+                successor.pickGateway().findSnapshotService().orElseThrow().createSnapshot("closing", null, () -> {});
+        simulation.runUntil(
+                () -> leases.findLeases("export/").keySet().stream().anyMatch(name -> name.contains("closing")),
+                TIMEOUT);
+        SimulatedNode gateway = standby.cluster().getNodes(NodeRole.GATEWAY).getFirst();
+
+        gateway.pause();
+        promoteStandby(standby, 0L);
+        standby.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
         gateway.resume();
 
         assertThatThrownBy(() -> simulation.runUntilComplete(creation, TIMEOUT))

@@ -166,6 +166,27 @@ class ArchiveRetentionTest extends ArchiveFixture {
     }
 
     @Test
+    void promotesAndContinuesArchiveWhoseOnlyBaseIsCorrupt() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        BackupTools standby = startPausedStandby();
+        agents.forEach(SimulatedNode::kill);
+        simulation.runFor(Duration.ofSeconds(1));
+        ObjectSeries<Base> bases = tools.openArchive().getBases();
+        assertThat(bases.listNumbers()).containsExactly(0L);
+        long archivedTimestamp = tools.findArchivedTimestamp();
+        store.getObjects().get(bases.formatName(0))[0] ^= 1;
+
+        long promotedTimestamp = standby.runCommand((connection, archive) -> new Switchover(connection, archive)
+                .withoutSnapshots()
+                .promoteStandby(0L, false, UnaryOperator.identity()));
+        standby.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+
+        assertThat(promotedTimestamp).isEqualTo(archivedTimestamp);
+        simulation.runUntil(() -> bases.findLastNumber() > 0, TIMEOUT);
+        assertThat(restoreCluster(startEmptyCluster(), null).check()).isEqualTo(SealCheck.MATCHED);
+    }
+
+    @Test
     void dropsSnapshotInStandbyAlthoughItsSuccessorCannotBeImported() {
         tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
         SnapshotService snapshots =

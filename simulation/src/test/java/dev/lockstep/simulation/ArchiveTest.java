@@ -9,6 +9,7 @@ import dev.lockstep.backup.ClusterConnection;
 import dev.lockstep.backup.Restore;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
+import dev.lockstep.backup.Switchover;
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.core.LockstepException;
@@ -33,7 +34,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -254,27 +254,48 @@ class ArchiveTest extends ArchiveFixture {
     void endsStandbyPasswordAtPromotion() {
         tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
         BackupTools standby = startPausedStandby();
-        List<CatalogCache> caches = new ArrayList<>();
-        standby.cluster()
-                .addTool(machine -> caches.add(new CatalogCache(
-                        machine,
-                        new SequencerClient(
-                                new Messenger(machine), standby.cluster().getSequencerAddresses()),
-                        _ -> {})));
-        caches.getFirst().setStandbyEditor(new AdministratorPassword("standby")::applyTo);
-        Supplier<Boolean> acceptsPassword = () -> {
-            Catalog catalog = simulation
-                    .runUntilComplete(caches.getFirst().acquireStrictSnapshot(), TIMEOUT)
-                    .catalog();
-            return Arrays.equals(
-                    CatalogCodec.encode(catalog),
-                    CatalogCodec.encode(new AdministratorPassword("standby").applyTo(catalog)));
-        };
-        assertThat(acceptsPassword.get()).isTrue();
+        CatalogCache cache = startCacheWithStandbyPassword(standby.cluster());
+        assertThat(acceptsStandbyPassword(cache)).isTrue();
 
         promoteStandby(standby, 0L);
 
-        assertThat(acceptsPassword.get()).isFalse();
+        assertThat(acceptsStandbyPassword(cache)).isFalse();
+    }
+
+    @Test
+    void appliesStandbyPasswordFromDemotionUntilPromotion() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        waitUntilArchived();
+        CatalogCache cache = startCacheWithStandbyPassword(cluster);
+        // The workload's clients do not expect a standby's refusals.
+        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(acceptsStandbyPassword(cache)).isFalse();
+        long version = cache.getCatalog().getVersion();
+
+        tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+
+        assertThat(acceptsStandbyPassword(cache)).isTrue();
+        assertThat(cache.getCatalog().getVersion()).isEqualTo(version);
+        promoteStandby(tools, null);
+        assertThat(acceptsStandbyPassword(cache)).isFalse();
+    }
+
+    private static CatalogCache startCacheWithStandbyPassword(SimulatedCluster target) {
+        List<CatalogCache> caches = new ArrayList<>();
+        target.addTool(machine -> caches.add(new CatalogCache(
+                machine, new SequencerClient(new Messenger(machine), target.getSequencerAddresses()), _ -> {})));
+        caches.getFirst().setStandbyEditor(new AdministratorPassword("standby")::applyTo);
+        return caches.getFirst();
+    }
+
+    private boolean acceptsStandbyPassword(CatalogCache cache) {
+        Catalog catalog = simulation
+                .runUntilComplete(cache.acquireStrictSnapshot(), TIMEOUT)
+                .catalog();
+        return Arrays.equals(
+                CatalogCodec.encode(catalog),
+                CatalogCodec.encode(new AdministratorPassword("standby").applyTo(catalog)));
     }
 
     @Test

@@ -2,11 +2,13 @@ package dev.lockstep.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,20 @@ class PoolOutageTest {
         verifyResumption(30);
 
         verifyResumption(150);
+    }
+
+    @Test
+    void returnsFromRevocationWhileTheDefaultPoolIsDown() {
+        cluster.runStatement("CREATE TABLE rates (id bigint PRIMARY KEY, rate bigint)");
+        cluster.runStatement("CREATE USER desk");
+        cluster.runStatement("GRANT READ ON rates TO desk");
+        cluster.engine.getCluster().getWorkers(Pools.DEFAULT).forEach(SimulatedNode::kill);
+
+        CompletableFuture<?> revocation =
+                cluster.gateway.changeCatalog(cluster.bindStatement("REVOKE READ ON rates FROM desk"));
+        cluster.runSeconds(3);
+
+        assertThat(revocation).isCompleted();
     }
 
     private void verifyResumption(int outageSeconds) {

@@ -120,6 +120,15 @@ public final class Archive {
 
     /** Returns the newest intact base that is not after {@code timestamp}, or else the oldest. {@link Long#MAX_VALUE} requires the newest. */
     public Base findBase(long timestamp) {
+        return bases.readObject(findBaseNumber(timestamp));
+    }
+
+    /** Like {@link #findBase}, but returns nothing if that base is corrupt. */
+    public Optional<Base> findIntactBase(long timestamp) {
+        return bases.findIntactObject(findBaseNumber(timestamp));
+    }
+
+    private long findBaseNumber(long timestamp) {
         List<Long> numbers = listBaseNumbers();
         long laterIndex = timestamp == Long.MAX_VALUE
                 ? numbers.size()
@@ -128,7 +137,7 @@ public final class Archive {
                         numbers.size(),
                         index -> bases.findIntactObject(numbers.get((int) index)),
                         base -> base.timestamp() > timestamp);
-        return bases.readObject(numbers.get((int) laterIndex - 1));
+        return numbers.get((int) laterIndex - 1);
     }
 
     /** Steps over corrupt bases, so that they prevent neither later ones nor a promotion. */

@@ -50,6 +50,11 @@ public final class StandbyOptions {
         ArchiveLocation source = ArchiveLocation.parseLocation(location);
         if (!source.formatLocation().equals(cluster.readNodeOptions().get(NODE_OPTION))) {
             options.adoptRestorePoint(RestorePoint.read(Archive.open(source, Threads.createStandalone()), null));
+            if (passwordFile != null) {
+                LocalCluster.findReplacedPasswordNonce(passwordFile)
+                        .ifPresent(
+                                nonce -> options.addNodeOption(LocalCluster.PASSWORD_NONCE_OPTION, nonce.toString()));
+            }
             cluster.prepareImport(secretFile, passwordFile);
             options.addNodeOption(NODE_OPTION, source.formatLocation());
         }

@@ -199,7 +199,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
         if (state == State.AWAITING_HELLO && message instanceof Message.Hello hello) {
 
             state = State.LOADING_CATALOG;
-            runWhenDone(context.gateway().fetchStrictSnapshot(), strict -> {
+            runWhenDone(context.gateway().fetchConfirmedSnapshot(), strict -> {
                 positionCheck = () ->
                         ClientPositions.checkPosition(context.gateway().getHistory(), strict.timestamp(), hello.seen());
                 sendChallenge(strict.catalog(), hello);

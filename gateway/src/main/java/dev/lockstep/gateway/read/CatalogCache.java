@@ -144,9 +144,25 @@ public final class CatalogCache {
         return sequencer
                 .getStrictTimestamp()
                 .thenCompose(strict -> loadVersion(strict.catalogVersion()).thenApply(_ -> {
+                    editAfterDemotion();
                     recordConfirmation(startMillis);
                     return new Snapshot(Math.max(strict.timestamp(), catalogsByTimestamp.lastKey()), catalog);
                 }));
+    }
+
+    /** A demotion keeps the catalog's version, so no load applies the editor. */
+    private void editAfterDemotion() {
+        UnaryOperator<Catalog> editor = standbyEditor;
+        if (editor != null
+                && !isCatalogEdited
+                && catalog.getVersion() > 0
+                && sequencer.getHistory().isStandby()) {
+            Catalog edited = editor.apply(catalog);
+            isCatalogEdited = true;
+            catalogsByTimestamp.put(catalogsByTimestamp.lastKey(), edited);
+            listener.accept(edited);
+            catalog = edited;
+        }
     }
 
     private void recordConfirmation(long startMillis) {

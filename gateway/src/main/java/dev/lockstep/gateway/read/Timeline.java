@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Timeline {
     private static final long WAIT_TIMEOUT_MILLIS = 10_000;
 
+    /** The gateways enforce users and grants. A change of those awaits its publication only so that the session's next bounded read succeeds. */
+    private static final Duration MAX_USER_CHANGE_WAIT = Duration.ofSeconds(2);
+
     /** A burst of DDL within this time shares one backfill. */
     private static final long LONG_BACKFILL_MILLIS = 60_000;
 
@@ -222,6 +225,15 @@ public final class Timeline {
 
     /** Completes once next, which follows previous, has taken effect, except for its postponed views. A change that builds no view does not wait for another's backfill. */
     public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
+        CompletableFuture<Void> change = awaitWorkerCatalog(previous, next);
+        if (next.listChangedRelationIds(previous).isEmpty() && !next.getUsers().equals(previous.getUsers())) {
+            Cancellable timer = environment.getScheduler().schedule(MAX_USER_CHANGE_WAIT, () -> change.complete(null));
+            change.thenRun(timer::cancel);
+        }
+        return change;
+    }
+
+    private CompletableFuture<Void> awaitWorkerCatalog(Catalog previous, Catalog next) {
         boolean needsActivation = previous.getVersion() <= activation.version()
                 || next.listChangedViews(previous).stream()
                         .anyMatch(view -> view.materialized()

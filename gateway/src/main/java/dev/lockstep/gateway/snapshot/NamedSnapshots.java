@@ -143,6 +143,13 @@ public final class NamedSnapshots implements SnapshotService {
 
     /** @param awaitedPools those that are known to have computed the timestamp of {@code catalog} */
     private void checkCanExport(Catalog catalog, Set<String> awaitedPools) {
+        // The clients of a former primary would take the snapshot for one that its successor has.
+        Standby standby = context.sequencer().getHistory().standby();
+        if (standby != null && standby.closedIncarnationId() != null) {
+            throw new LockstepException(
+                    ErrorCode.READ_ONLY_TRANSACTION,
+                    "this cluster was demoted to a standby; create the snapshot on the primary, from which it is imported");
+        }
         if (exportCount >= MAX_EXPORT_COUNT) {
             throw LockstepException.format(
                     ErrorCode.OVERLOADED, "this gateway is already creating %d snapshots", exportCount);

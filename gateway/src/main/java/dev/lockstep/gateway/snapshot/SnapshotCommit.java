@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
@@ -14,11 +15,11 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Commits a change of the named snapshots under the catalog that {@code commitCheck} has seen. Confined to the event loop.
  *
- * @param requiresPrimary whether the change has begun in a primary, whose successor would lack one that follows the demotion
+ * @param incarnationId that at the start of the change. A demotion ends it, and the successor would lack a change that follows.
  */
-record SnapshotCommit(ExportContext context, Runnable commitCheck, boolean requiresPrimary) {
+record SnapshotCommit(ExportContext context, Runnable commitCheck, long incarnationId) {
     SnapshotCommit(ExportContext context, Runnable commitCheck) {
-        this(context, commitCheck, !context.sequencer().getHistory().isStandby());
+        this(context, commitCheck, context.sequencer().getHistory().incarnationId());
     }
 
     /** Returns false if {@code update} needs blobs that are no longer retained. In the synchronous mode, waits for the archive. */
@@ -31,7 +32,8 @@ record SnapshotCommit(ExportContext context, Runnable commitCheck, boolean requi
 
     private CompletableFuture<Boolean> attemptUpdate(LeaseUpdate update, long refusedVersion) {
         return context.catalogs().acquireStrictSnapshot().thenCompose(strict -> {
-            if (requiresPrimary && context.sequencer().getHistory().isStandby()) {
+            ClusterHistory history = context.sequencer().getHistory();
+            if (history.isStandby() && history.incarnationId() != incarnationId) {
                 throw Standby.createWriteRefusal();
             }
             long version = strict.catalog().getVersion();
@@ -39,9 +41,9 @@ record SnapshotCommit(ExportContext context, Runnable commitCheck, boolean requi
                 return completedFuture(false);
             }
             commitCheck.run();
-            // The refusal may be that of a repeated request.
+            // A promotion changes the version. The refusal may be that of a repeated request.
             return context.sequencer()
-                    .updateLeasesAtVersion(version, update, requiresPrimary)
+                    .updateLeasesAtVersion(version, update, !history.isStandby())
                     .thenCompose(isCommitted -> isCommitted
                             ? completedFuture(true)
                             : reportUnknownOutcome(context.sequencer()

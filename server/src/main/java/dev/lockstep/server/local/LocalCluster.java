@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -175,6 +176,15 @@ public final class LocalCluster {
         return new AdministratorPassword(
                 Secrets.readSecret(directory.getPasswordFile()),
                 directory.readLayout().getReplacedPasswordNonce());
+    }
+
+    /** If {@code passwordFile} is a local cluster's, returns the nonce of the password that it stands for, which an ALTER USER may have ended. */
+    public static Optional<Long> findReplacedPasswordNonce(Path passwordFile) throws IOException {
+        Path file = passwordFile.toAbsolutePath().normalize();
+        ClusterDirectory owner = new ClusterDirectory(file.resolveSibling("."));
+        return owner.hasLayout() && file.endsWith(Secrets.PASSWORD_FILE)
+                ? Optional.of(owner.readLayout().getReplacedPasswordNonce())
+                : Optional.empty();
     }
 
     /** Kills every node. A node keeps nothing in memory that it has promised to keep, so none needs a shutdown. */

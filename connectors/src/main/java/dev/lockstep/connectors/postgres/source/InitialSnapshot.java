@@ -87,10 +87,15 @@ record InitialSnapshot(
     }
 
     void copyTables(ReplicationSlots slots) throws SQLException {
-        // A wrong definition fails here, before it hides the tables or leaves a slot behind.
+        // A wrong definition fails here, before it leaves a slot behind.
         try {
             publication.fetchMappings();
         } catch (DivergenceException failure) {
+            if (!state.isHidden()) {
+                state.hideTables(String.valueOf(failure.getMessage()), false);
+                writer.commitPart();
+                writer.saveCommitted();
+            }
             throw ConnectorException.createPermanent("%s", failure.getMessage());
         }
         GatewayAccess cluster = database.context().getCluster();

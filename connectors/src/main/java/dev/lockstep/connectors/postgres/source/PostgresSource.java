@@ -125,7 +125,7 @@ public final class PostgresSource implements Connector {
                 throw new DivergenceException(RETENTION_CAUSE, false);
             }
             if (state.isHidden()) {
-                throw new DivergenceException("a large transaction was interrupted", false);
+                throw new DivergenceException("a large transaction or the start of a snapshot was interrupted", false);
             }
             CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
             catalog.verifyCatalog();
@@ -163,8 +163,7 @@ public final class PostgresSource implements Connector {
     }
 
     /**
-     * Hides the tables, drops the slot, which would only retain WAL, and returns the failure of the attempt. Until the end of an
-     * automatic snapshot, a marker slot shows that the upstream was not restored.
+     * Hides the tables, drops the slot, which would only retain WAL, and returns the failure of the attempt.
      *
      * @param startTime the start time of the server on which the attempt has run
      */
@@ -174,20 +173,11 @@ public final class PostgresSource implements Connector {
         writer.saveCommitted();
         SourceState state = new SourceState(context, writer);
         String cause = String.valueOf(divergence.getMessage());
-        long markerGeneration = writer.getSequence();
-        ConnectorException failure;
-        if (divergence.needsOperator()) {
-            failure = state.saveGap(cause);
-        } else {
-            state.hideTables(cause, false);
-            // The former slot is also in earlier backups, so it must not count as a marker.
-            writer.putPosition(Positions.SLOT_GENERATION, markerGeneration);
-            writer.putPosition(Positions.VERIFIED_START_TIME, startTime);
-            writer.putPosition(Positions.VERIFIED_DATABASE_XID, databaseXid);
-            writer.commitTransaction(Positions.MARKER_GENERATION, markerGeneration);
-            writer.saveCommitted();
-            failure = ConnectorException.createTransient("%s; taking a new snapshot", cause);
+        if (!divergence.needsOperator()) {
+            requireSnapshot(writer, state, cause, startTime);
+            return ConnectorException.createTransient("%s; taking a new snapshot", cause);
         }
+        ConnectorException failure = state.saveGap(cause);
         try (Connection connection = database.connectExclusively()) {
             ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
             List<Long> obsoleteGenerations = slots.listGenerations();
@@ -195,10 +185,41 @@ public final class PostgresSource implements Connector {
             writer.commitPart();
             writer.saveCommitted();
             slots.dropSlots(obsoleteGenerations);
-            if (!divergence.needsOperator() && HistoryVerifier.fetchStartTime(connection) == startTime) {
+        }
+        return failure;
+    }
+
+    /**
+     * Replaces the slots with a marker, which shows until the end of the snapshot that the upstream was not restored. Until the marker
+     * exists, the former slots remain the evidence, so after a restart of the upstream the next attempt verifies its history again.
+     */
+    private void requireSnapshot(SourceWriter writer, SourceState state, String cause, long startTime)
+            throws SQLException {
+        long markerGeneration = writer.getSequence();
+        if (!state.isHidden()) {
+            state.hideUntilVerified(cause, false);
+        }
+        writer.commitPart();
+        writer.saveCommitted();
+        try (Connection connection = database.connectExclusively()) {
+            if (HistoryVerifier.fetchStartTime(connection) != startTime) {
+                return;
+            }
+            ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
+            List<Long> obsoleteGenerations = slots.listGenerations();
+            boolean hasMarker = slots.tryCreateMarkerSlot(markerGeneration);
+            state.hideTables(cause, false);
+            // The former slot is also in earlier backups, so it must not count as a marker.
+            writer.putPosition(Positions.SLOT_GENERATION, markerGeneration);
+            writer.putPosition(Positions.VERIFIED_START_TIME, startTime);
+            writer.putPosition(Positions.VERIFIED_DATABASE_XID, databaseXid);
+            // This commit fails if another attempt has announced one of the obsolete slots since the divergence.
+            writer.commitTransaction(Positions.MARKER_GENERATION, markerGeneration);
+            writer.saveCommitted();
+            slots.dropSlots(obsoleteGenerations);
+            if (!hasMarker) {
                 slots.createMarkerSlot(markerGeneration);
             }
         }
-        return failure;
     }
 }

@@ -139,6 +139,19 @@ record ReplicationSlots(Connection connection, String instanceName) {
         queryRows(connection, "SELECT pg_create_physical_replication_slot(?)", _ -> true, getSlotName(generation));
     }
 
+    /** Returns false if the server refuses the slot, as when it has no free one. Throws if the connection is lost. */
+    boolean tryCreateMarkerSlot(long generation) throws SQLException {
+        try {
+            createMarkerSlot(generation);
+            return true;
+        } catch (SQLException failure) {
+            if (!connection.isValid(0)) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
     void dropSlotsBelow(long generation) throws SQLException {
         dropSlots(listGenerations().stream().filter(other -> other < generation).toList());
     }

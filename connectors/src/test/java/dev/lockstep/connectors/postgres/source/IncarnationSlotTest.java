@@ -2,6 +2,7 @@ package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorTask;
@@ -72,6 +73,28 @@ final class IncarnationSlotTest extends MirrorFixture {
 
         executeLocally("DROP SOURCE $t");
         waitForRows("TABLE $t", List.of("1|5"));
+    }
+
+    @Test
+    void hidesTheTablesIfTheUpstreamLacksAColumnAtAPromotion() throws Exception {
+        createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
+        createSource();
+        waitForStreaming();
+        disconnectSource();
+        executeUpstream("ALTER TABLE $t RENAME amount TO cents");
+        ConnectorContext context = createPromotedContext(name);
+        PostgresSource source = new PostgresSource(context);
+
+        assertThatThrownBy(source::runAttempt).hasMessageContaining("has no published column");
+
+        assertUnavailable("TABLE $t");
+        executeUpstream("ALTER TABLE $t RENAME cents TO amount");
+        ConnectorTask task = ConnectorTask.start(context, source, () -> {});
+        try {
+            assertEqualityAtMarker(101);
+        } finally {
+            task.stop();
+        }
     }
 
     /** The original has taken a snapshot after the state of this copy. */

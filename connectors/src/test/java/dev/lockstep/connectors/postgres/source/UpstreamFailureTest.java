@@ -322,6 +322,28 @@ final class UpstreamFailureTest extends MirrorFixture {
         assertThat(queryUpstream("SELECT slot_type FROM pg_replication_slots")).containsExactly("logical");
     }
 
+    /** The overload matches the driver's varchar parameter, so the creation of the marker waits for the lock. */
+    @Test
+    void takesASnapshotAfterACrashWhileItCreatesItsMarker() throws Exception {
+        useOwnServer();
+        executeUpstream("""
+                CREATE FUNCTION pg_create_physical_replication_slot(slot_name varchar) RETURNS name LANGUAGE sql AS
+                'SELECT pg_advisory_xact_lock(1); SELECT (pg_catalog.pg_create_physical_replication_slot($1::name)).slot_name'""");
+        startMirror();
+
+        try (Connection connection = server.connect(name)) {
+            PostgresDatabase.queryRows(connection, "SELECT pg_advisory_lock(1)", _ -> true);
+            executeUpstream("ALTER TABLE $t ALTER amount TYPE int USING amount * 2");
+            waitUntil(() -> assertThat(queryUpstream("SELECT wait_event FROM pg_stat_activity"))
+                    .contains("advisory"));
+            server.crash();
+        }
+        server.restart();
+
+        waitForEquality();
+        assertThat(queryUpstream("SELECT slot_type FROM pg_replication_slots")).containsExactly("logical");
+    }
+
     @Test
     void takesASnapshotAfterACrashWhileItsSlotAwaitsAnOpenTransaction() throws Exception {
         useOwnServer();
