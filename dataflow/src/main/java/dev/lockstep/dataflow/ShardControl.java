@@ -395,12 +395,12 @@ public final class ShardControl {
         areSemanticsChecked = true;
     }
 
-    private void requireFailures(Predicate<StreamOperator> isFailing, String message, boolean isOutdated) {
+    private void requireFailures(Predicate<StreamOperator> isFailing, String message, boolean hasOtherSemantics) {
         List<StreamOperator> operators = plans.listOperators().stream()
                 .filter(operator -> !operator.hasFailed() && isFailing.test(operator))
                 .toList();
         if (!operators.isEmpty()) {
-            proposer.requireFailure(operators, message, isOutdated);
+            proposer.requireFailure(operators, message, hasOtherSemantics);
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.worker;
 
+import dev.lockstep.plan.catalog.PreparedPlan;
+import dev.lockstep.core.Pools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -168,16 +170,35 @@ final class BankClient {
         return lastChange;
     }
 
+    /** Commits the plan that {@code sql} would give the default pool as a prepared plan, and returns the action that adopts it. */
+    Runnable prepareReplacement(String viewName, String sql) {
+        PreparedPlan prepared = new PreparedPlan(
+                catalog.getVersion() + 1,
+                Map.of(Pools.DEFAULT, bindStatements(SqlParser.parse(sql)).getPhysicalPlan()),
+                List.of(),
+                List.of(getViewId(viewName)),
+                Long.MAX_VALUE);
+        commitCatalog(catalog.buildNextVersion().build().withPreparedPlan(prepared), false);
+        return () -> commitCatalog(bindStatements(SqlParser.parse(sql)).withPreparedPlan(null), false);
+    }
+
     private void commitStatements(List<ParsedStatement> statements, boolean invalidatesInput) {
-        Catalog base = catalog;
+        commitCatalog(bindStatements(statements), invalidatesInput);
+    }
+
+    private Catalog bindStatements(List<ParsedStatement> statements) {
+        Catalog next = catalog;
         for (ParsedStatement parsed : statements) {
-            catalog = Optimizer.attachPlan(((Statement.ChangeCatalog)
-                            Binder.bind(catalog, parsed, List.of()).statement())
+            next = Optimizer.attachPlan(((Statement.ChangeCatalog)
+                            Binder.bind(next, parsed, List.of()).statement())
                     .catalog());
         }
-        if (statements.size() > 1) {
-            catalog = catalog.withVersion(base.getVersion() + 1);
-        }
+        return statements.size() > 1 ? next.withVersion(catalog.getVersion() + 1) : next;
+    }
+
+    private void commitCatalog(Catalog next, boolean invalidatesInput) {
+        Catalog base = catalog;
+        catalog = next;
         byte[] bytes = CatalogCodec.encodeDifference(base, catalog);
         lastChange = lastChange.thenCompose(
                 _ -> sequencers.compareAndSetCatalog(base.getVersion(), bytes, invalidatesInput));

@@ -31,7 +31,8 @@ public final class FailureProposer {
             Set<Integer> viewIds,
             String message,
             boolean isRequired,
-            boolean isOutdated) {}
+            boolean isOutdated,
+            boolean hasOtherSemantics) {}
 
     private record OpenProposal(Report report, CompletableFuture<Boolean> rejection) {}
 
@@ -53,22 +54,30 @@ public final class FailureProposer {
         this.failures = failures;
     }
 
-    /** Stops operators that cannot continue. */
-    public void requireFailure(List<StreamOperator> operators, String message, boolean isOutdated) {
-        Report report = new Report(operators, Set.of(), message, true, isOutdated);
-        operators.forEach(operator -> operator.fail(createCause(report)));
-        reports.add(report);
+    /** Stops operators that cannot continue. The gateways rebuild their views if the shard {@code hasOtherSemantics}. */
+    public void requireFailure(List<StreamOperator> operators, String message, boolean hasOtherSemantics) {
+        stopOperators(new Report(operators, Set.of(), message, true, hasOtherSemantics, hasOtherSemantics));
+    }
+
+    /** Stops a sink, so that the gateways rebuild its views. */
+    void requireRebuild(StreamOperator sink, String message) {
+        stopOperators(new Report(List.of(sink), Set.of(), message, true, true, false));
     }
 
     /** Fails views so that the gateways rebuild them. The other views of their sinks continue. */
     void requireRebuild(Set<Integer> viewIds, String message) {
-        reports.add(new Report(List.of(), viewIds, message, true, true));
+        reports.add(new Report(List.of(), viewIds, message, true, true, false));
+    }
+
+    private void stopOperators(Report report) {
+        report.operators.forEach(operator -> operator.fail(createCause(report)));
+        reports.add(report);
     }
 
     /** Asks to stop operators, which continue until that is decided. */
     public void suggestFailure(List<StreamOperator> operators, String message) {
         if (rejectedTimestamp != shard.store().getTimestamp()) {
-            reports.add(new Report(operators, Set.of(), message, false, false));
+            reports.add(new Report(operators, Set.of(), message, false, false, false));
         }
     }
 
@@ -98,7 +107,7 @@ public final class FailureProposer {
             Report report = reports.element();
             open = new OpenProposal(
                     report,
-                    supervisor.proposeFailure(new FailureProposal(createFailure(report), report.isRequired, knownId)));
+                    supervisor.proposeFailure(new FailureProposal(createFailure(report), report.isRequired, knownId, report.hasOtherSemantics)));
         }
         return !reports.isEmpty();
     }
@@ -106,7 +115,7 @@ public final class FailureProposer {
     /** Returns the failure of an operator that has thrown an unexpected exception. */
     public FailureProposal describeCrash(StreamOperator operator, Throwable cause) {
         return new FailureProposal(
-                createFailure(new Report(List.of(operator), Set.of(), "an operator threw " + cause, true, false)),
+                createFailure(new Report(List.of(operator), Set.of(), "an operator threw " + cause, true, false, false)),
                 true,
                 knownId);
     }

@@ -106,13 +106,12 @@ public final class Replacement {
                 .toList();
         if (!scanned.stream().allMatch(ViewDifference::tryReserveHeap)) {
             scanned.forEach(ViewDifference::releaseHeap);
-            proposer.requireFailure(
-                    List.of(scanned.getFirst().getNewSink()),
+            proposer.requireRebuild(
+                    scanned.getFirst().getNewSink(),
                     "the deltas of viewCount=%d changed views together exceed max_operator_heap=%d of a worker"
                             .formatted(
                                     differences.size(),
-                                    shard.scratch().getHeap().getLimitBytes()),
-                    true);
+                                    shard.scratch().getHeap().getLimitBytes()));
         }
     }
 

@@ -162,15 +162,20 @@ public final class FailureArbiter {
     }
 
     /**
-     * A worker with other semantics could never join if its proposal needed the agreement of its peer. A retiring layout decides
+     * A worker with other semantics could never join if its proposal needed the agreement of its peer. Any other rebuild awaits no peer either,
+     * but is unnecessary once one has finished the timestamp. A retiring layout decides
      * nothing: its failure would have a lower id than the serving layout's earlier ones, and a shard that has logged those ignores it.
      */
     private boolean isRejected(Topology topology, Proposal proposal) {
         Request request = proposal.request;
         if (request.proposal.failure().cause().isOutdated()) {
+            if (topology.isServing(request.generation)) {
+                return !request.proposal.hasOtherSemantics()
+                        && getLayout(topology, proposal).findGroup(proposal.worker) >= 0
+                        && hasPeerFinished(topology, proposal);
+            }
             Layout pending = topology.pending();
-            return !topology.isServing(request.generation)
-                    && (pending == null || pending.generation() != request.generation);
+            return pending == null || pending.generation() != request.generation;
         }
         if (isPendingFailure(topology, request)) {
             return getLayout(topology, proposal).findGroup(proposal.worker) < 0
