@@ -6,12 +6,19 @@
 
 **Cause.** The first checkpoint of other shard ranges is a full one, and the old checkpoint stays until it commits. `Rescaler` ignored the log nodes' space.
 
-**Fix.** A rescaling starts only if the median log node has room for its share of the checkpoint's live bytes beyond the 32 MB that it never gives to a checkpoint (`LogSpaceCheck`). A margin of 256 MB for input and history was rejected: it also deferred rescalings that succeed. Until then the old layout serves and writes increments. The check is repeated before the switch, and ends the attempt if it fails. Repair and merges are not checked, nor is a layout whose group count differs from the checkpoint's, since growing back is how it recovers.
+**Fix.** A rescaling starts only if the median log node has room for its share of the checkpoint's live bytes beyond the 32 MB that it never gives to a checkpoint (`LogSpaceCheck`). A margin of 256 MB for input and history was rejected: it also deferred rescalings that succeed. Until then the old layout serves and writes increments. The check is repeated before the switch, and ends the attempt if it fails. Repair is not checked, nor is a layout whose shards differ from the checkpoint's, since growing back is how it recovers.
 
 **Cost.** Growth, and a drain that shrinks the cluster, wait for space.
 
-**Still open.** A merge after lost workers cannot wait, and needs the same full checkpoint. Space that is used up between the switch and the first checkpoint has the same effect. Increments across shard ranges would fix both; that was not attempted.
+**A merge after lost workers** cannot wait. But a checkpoint belongs to shards, not to groups, so without room the merged groups keep the checkpoint's shards, and write increments. The checkpoint
+records its shard count for that. A rescaling back to that count needs no space either. The serving layout's shard count would not do, since it is not the checkpoint's after an earlier merge or a recent switch.
 
-**Test.** `FullLogDisksTest.defersARescalingUntilItsFullCheckpointFits`, `abandonsARescalingIfTheSpaceForItsCheckpointIsUsedUp` and `rescalesIfTheFullCheckpointBarelyFits`. `checkpointsAfterAMergeWithoutSpaceForAFullCheckpoint` is expected to fail.
+Groups have equal shard counts, so there may be fewer groups than live workers, and a worker runs more shards than it has threads until the next rescaling. Each shard has buffers of its own, so that is limited to 4 for each thread.
+
+**Still open.** A merge beyond that limit, as of 5 shards onto 4 workers with one thread each, or from a checkpoint of 0.2.0; and space that is used up between a switch and its first checkpoint.
+[Moving partitions](../partition-moves.md) would fix all, and has not been merged.
+
+**Tests.** In `FullLogDisksTest`: `defersARescalingUntilItsFullCheckpointFits`, `abandonsARescalingIfTheSpaceForItsCheckpointIsUsedUp`, `rescalesIfTheFullCheckpointBarelyFits`,
+`checkpointsAfterAMergeWithoutSpaceForAFullCheckpoint` and `checkpointsAfterAMergeOfUnreplicatedGroupsAndAfterTheirSplit`. `checkpointsAfterAMergeOfFiveGroupsWithoutSpaceForAFullCheckpoint` is expected to fail.
 
 **Check.** An independent model-run test on real processes found that the check passes for some rescalings that do not fit: [H67](H67-rescaled-checkpoint-exceeds-its-estimate.md).

@@ -1,7 +1,5 @@
 package dev.lockstep.worker;
 
-import dev.lockstep.plan.catalog.PreparedPlan;
-import dev.lockstep.core.Pools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -14,6 +12,7 @@ import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -23,6 +22,7 @@ import dev.lockstep.log.BlobSlice;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.plan.catalog.PreparedPlan;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerClient;

@@ -318,12 +318,58 @@ class FullLogDisksTest {
         }
     }
 
+    /** Each worker is a group with one shard, so three workers can keep four shards only in two groups. */
+    @ParameterizedTest
+    @CsvSource({"2, 1, 1", "4, 3, 2", "4, 1, 1"})
+    void checkpointsAfterAMergeOfUnreplicatedGroupsAndAfterTheirSplit(
+            int workerCount, int remainingCount, int expectedGroupCount) {
+        try (TestCluster cluster =
+                new TestCluster(1, workerCount, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
+            cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
+            insertDocuments(cluster);
+            waitForCheckpoint(cluster);
+            // The next increments have these transfers.
+            cluster.runForSeconds(1);
+            cluster.getClient().stopTraffic();
+            cluster.runForSeconds(1);
+            limitFreeBytes(cluster, FREE_BYTES);
+            List<SimulatedNode> killedWorkers = cluster.getWorkers().subList(remainingCount, workerCount);
+
+            killedWorkers.forEach(SimulatedNode::kill);
+
+            cluster.waitUntil(status -> status.groupCount() == expectedGroupCount && status.isServing());
+            assertCheckpointCompletes(cluster);
+            assertThat(cluster.getStatus().groupCount()).isEqualTo(expectedGroupCount);
+
+            killedWorkers.forEach(SimulatedNode::start);
+
+            cluster.waitUntil(status -> status.groupCount() == workerCount);
+            assertCheckpointCompletes(cluster);
+            restartWorkers(cluster);
+            cluster.verifyResults();
+        }
+    }
+
     @Test
-    @KnownBug(id = "H60", failure = "the checkpoint on full disks")
     void checkpointsAfterAMergeWithoutSpaceForAFullCheckpoint() {
         try (TestCluster cluster = new TestCluster(1, 4)) {
             mergeGroupsOnFullDisks(cluster);
 
+            assertCheckpointCompletes(cluster);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "H60", failure = "the checkpoint on full disks")
+    void checkpointsAfterAMergeOfFiveGroupsWithoutSpaceForAFullCheckpoint() {
+        try (TestCluster cluster =
+                new TestCluster(1, 5, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
+            checkpointDocuments(cluster);
+            limitFreeBytes(cluster, FREE_BYTES);
+
+            cluster.getWorkers().getLast().kill();
+
+            cluster.waitUntil(status -> status.groupCount() < 5 && status.isServing());
             assertCheckpointCompletes(cluster);
         }
     }

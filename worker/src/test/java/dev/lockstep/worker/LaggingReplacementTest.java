@@ -1,6 +1,5 @@
 package dev.lockstep.worker;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.change.ChangeShape;
@@ -9,6 +8,7 @@ import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A replica whose heap is too small for the delta of a replacement reaches it after its peer has published it. */

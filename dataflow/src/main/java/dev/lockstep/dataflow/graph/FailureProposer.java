@@ -107,7 +107,8 @@ public final class FailureProposer {
             Report report = reports.element();
             open = new OpenProposal(
                     report,
-                    supervisor.proposeFailure(new FailureProposal(createFailure(report), report.isRequired, knownId, report.hasOtherSemantics)));
+                    supervisor.proposeFailure(new FailureProposal(
+                            createFailure(report), report.isRequired, knownId, report.hasOtherSemantics)));
         }
         return !reports.isEmpty();
     }
@@ -115,7 +116,8 @@ public final class FailureProposer {
     /** Returns the failure of an operator that has thrown an unexpected exception. */
     public FailureProposal describeCrash(StreamOperator operator, Throwable cause) {
         return new FailureProposal(
-                createFailure(new Report(List.of(operator), Set.of(), "an operator threw " + cause, true, false, false)),
+                createFailure(
+                        new Report(List.of(operator), Set.of(), "an operator threw " + cause, true, false, false)),
                 true,
                 knownId);
     }

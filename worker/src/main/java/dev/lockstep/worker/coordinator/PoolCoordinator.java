@@ -460,7 +460,7 @@ final class PoolCoordinator {
         if (!repaired.equals(serving)) {
             return topology.withLayouts(repaired, topology.pending(), topology.retiring());
         }
-        Layout merged = GroupMerger.planLayout(topology, serving, health, configuration.replicaCount());
+        Layout merged = GroupMerger.planLayout(topology, serving, health, logSpace, configuration.replicaCount());
         if (merged != null) {
             return rollBack(
                     topology.withFormerGroupCount(Math.max(serving.getGroupCount(), topology.formerGroupCount())),

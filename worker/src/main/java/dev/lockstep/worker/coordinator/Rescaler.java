@@ -175,14 +175,15 @@ final class Rescaler {
     }
 
     /**
-     * Returns whether the first checkpoint of a new layout, which is a full one, fits on the log nodes. A serving layout that still owes
-     * a full checkpoint is exempt: after a merge, a return to the group count of {@code checkpoint} lets increments continue.
+     * Returns whether the first checkpoint of a new layout, which is a full one unless it has the shards of {@code checkpoint}, fits on
+     * the log nodes. A serving layout that still owes a full checkpoint is exempt, since waiting would gain nothing.
      */
     private boolean checkLogSpace(Checkpoint checkpoint, Layout serving, Layout next) {
         int groupCount = next.getGroupCount();
         boolean isMeasured = growth.groupCount == groupCount && clock.getMonotonicMillis() < growth.expiryMillis;
         long growthBytes = isMeasured ? growth.sizeBytes : 0;
-        boolean hasSpace = checkpoint.manifests().size() != serving.getGroupCount()
+        boolean hasSpace = !checkpoint.isExtensibleBy(serving)
+                || checkpoint.isExtensibleBy(next)
                 || logSpace.canRewriteCheckpoint(checkpoint, growthBytes);
         // The reported space must suffice. The bound defers no attempt, since repeated values may stay on one shard.
         long maxGrowthBytes = isMeasured
