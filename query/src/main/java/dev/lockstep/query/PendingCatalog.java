@@ -71,6 +71,11 @@ final class PendingCatalog {
     /** In a transaction with a copy, the committed tables that the statements replaced when they were first bound. */
     private @Nullable List<CatalogTable> replacedTables;
 
+    private final RewriteAttempts rewriteAttempts = new RewriteAttempts();
+
+    /** The pause of all other input that the current attempt has requested. */
+    private @Nullable CompletableFuture<Runnable> pause;
+
     private boolean isCommitted;
 
     private Catalog base;
@@ -208,6 +213,10 @@ final class PendingCatalog {
                 tableId, snapshot, (first, second) -> first.timestamp() <= second.timestamp() ? first : second);
     }
 
+    RewriteAttempts getRewriteAttempts() {
+        return rewriteAttempts;
+    }
+
     /** Applies {@link #recordCopy} to the copied tables that the statements replace, and makes the commit conflict if binding them again replaces others. */
     void recordReplacedSources(TransactionBindings bindings, Snapshot snapshot) {
         if (bindings.getCopiedTableIds().isEmpty()) {
@@ -268,8 +277,8 @@ final class PendingCatalog {
     /** Commits DDL without writes, waits until it is active, and returns the timestamp of the commit. */
     long commit() {
         try {
-            CommittedCatalog committed =
-                    commitWithRetries(false, next -> new CommittedCatalog(next, commitDefinitions(next)));
+            CommittedCatalog committed = discardPlanOnFailure(
+                    () -> commitWithRetries(false, next -> new CommittedCatalog(next, commitDefinitions(next))));
             awaitDefinitions(committed.catalog);
             return committed.timestamp;
         } catch (LockstepException failure) {
@@ -300,12 +309,62 @@ final class PendingCatalog {
         IndexBuilds.awaitIndexes(backend, waiter, base, committed);
     }
 
-    /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. {@code writeCheck} throws unless the writes may follow a committed catalog. */
-    long commitWithWrites(PendingWrites writes, Consumer<Catalog> writeCheck, @Nullable Snapshot readSnapshot) {
+    /**
+     * Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp.
+     *
+     * @param writeCheck throws unless the writes may follow a committed catalog
+     * @param repeater null unless all writes result from the DDL; it discards them, and applies the statements again
+     */
+    long commitWithWrites(
+            PendingWrites writes,
+            Consumer<Catalog> writeCheck,
+            @Nullable Snapshot readSnapshot,
+            @Nullable Consumer<List<Function<Catalog, ChangeCatalog>>> repeater) {
         try {
-            return commitAndAwaitWrites(writes, writeCheck, readSnapshot);
+            return discardPlanOnFailure(() -> {
+                while (true) {
+                    try {
+                        return commitAndAwaitWrites(writes, writeCheck, readSnapshot);
+                    } catch (LockstepException failure) {
+                        if (repeater == null || isCommitted || !rewriteAttempts.allowsRepetition(failure)) {
+                            throw failure;
+                        }
+                    }
+                    repeater.accept(removeStatements());
+                }
+            });
         } catch (LockstepException failure) {
             throw describeFailure(failure);
+        } finally {
+            resumeInput();
+        }
+    }
+
+    /** Prepares another copy of the rewritten tables, which must have kept their definitions, and returns the statements. A prepared plan stays. */
+    private List<Function<Catalog, ChangeCatalog>> removeStatements() {
+        resumeInput();
+        if (rewriteAttempts.beginRepetition()) {
+            pauseInput();
+        }
+        List<Function<Catalog, ChangeCatalog>> removed = List.copyOf(statements);
+        statements.clear();
+        rebindStatements(waiter.await(backend.fetchCatalog()));
+        checkReplacedTables();
+        checkedSnapshot = null;
+        return removed;
+    }
+
+    private void pauseInput() {
+        if (pause == null) {
+            pause = backend.pauseInput();
+        }
+        waiter.await(pause);
+    }
+
+    private void resumeInput() {
+        if (pause != null) {
+            pause.thenAccept(Runnable::run);
+            pause = null;
         }
     }
 
@@ -397,17 +456,17 @@ final class PendingCatalog {
         });
     }
 
-    /** Plans the dataflow and passes the catalog to {@code committer}. After a concurrent change, it binds the statements again. */
-    private <T> T commitWithRetries(boolean hasWrites, Function<Catalog, T> committer) {
+    private <T> T discardPlanOnFailure(Supplier<T> commit) {
         try {
-            return attemptCommits(hasWrites, committer);
+            return commit.get();
         } catch (RuntimeException failure) {
             preparation.discardPlan();
             throw failure;
         }
     }
 
-    private <T> T attemptCommits(boolean hasWrites, Function<Catalog, T> committer) {
+    /** Plans the dataflow and passes the catalog to {@code committer}. After a concurrent change, it binds the statements again. */
+    private <T> T commitWithRetries(boolean hasWrites, Function<Catalog, T> committer) {
         int expiredPauseCount = 0;
         for (int attempt = 1; ; attempt++) {
             Catalog planned = planNextVersion();
@@ -505,9 +564,8 @@ final class PendingCatalog {
             Catalog next,
             boolean readsExpiringRows,
             BiFunction<Snapshot, CatalogCommit, CompletableFuture<Long>> committer) {
-        CompletableFuture<Runnable> pause = backend.pauseInput();
         try {
-            waiter.await(pause);
+            pauseInput();
             Snapshot snapshot = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
             CatalogCommit commit = new CatalogCommit(next, snapshot.timestamp(), readsExpiringRows);
             if (snapshot.catalog().getVersion() != base.getVersion()) {
@@ -520,7 +578,7 @@ final class PendingCatalog {
                     Suppliers.memoize(() -> fetchStatistics(snapshot)));
             return waiter.awaitCommit(committer.apply(snapshot, commit));
         } finally {
-            pause.thenAccept(Runnable::run);
+            resumeInput();
         }
     }
 

@@ -61,6 +61,10 @@ final class SessionTransaction implements WriteContext {
     private boolean hasWriteCatalog;
     private final Savepoints savepoints;
     private long writeCount;
+
+    /** The part of {@link #writeCount} that DDL has caused, by rewrites and checks of constraints. */
+    private long ddlWriteCount;
+
     private boolean hasQuery;
 
     /** Whether a query has read a table or a materialized view, also with AS OF. */
@@ -200,15 +204,47 @@ final class SessionTransaction implements WriteContext {
                         "rewriting or dropping a table that this transaction has written is not supported; commit first");
             }
         }
-        if (change.rewrite() != null) {
-            rewriteTable(
-                    pendingCatalog,
-                    previous.getTable(change.rewrite().tableId()),
-                    change.rewrite().values());
+        long earlierWriteCount = writeCount;
+        Statement.TableRewrite rewrite = change.rewrite();
+        if (rewrite != null) {
+            PendingCatalog pending = pendingCatalog;
+            pending.getRewriteAttempts()
+                    .runCopy(() -> rewriteTable(pending, previous.getTable(rewrite.tableId()), rewrite.values()));
         }
         redefineWrittenTables(pendingCatalog.getCatalog());
         pendingCatalog.checkNewConstraints(previous, writes.getWrittenTableIds(), this::openWrites);
+        ddlWriteCount += writeCount - earlierWriteCount;
         return change;
+    }
+
+    /** Copies the newest rows of the rewritten tables. The client has seen nothing of the earlier copies. */
+    private void repeatCatalogChanges(List<Function<Catalog, ChangeCatalog>> statements) {
+        discardWrites();
+        try {
+            statements.forEach(this::applyCatalogChange);
+        } catch (RuntimeException failure) {
+            // The failure is that of the commit, not of an open statement.
+            writes.clear();
+            throw failure;
+        }
+    }
+
+    private void discardWrites() {
+        writes.clear();
+        writeGrants.clear();
+        sourceGrants.clear();
+        bindings.clear();
+        if (pendingCatalog != null) {
+            pendingCatalog.forgetWrites();
+        }
+        writeCount = 0;
+        ddlWriteCount = 0;
+        if (findPendingCatalog() != null) {
+            writes.holdChunks();
+        }
+        if (hasQuery) {
+            writes.addQuery();
+        }
     }
 
     /** Makes the commit conflict if IF NOT EXISTS then decides otherwise for the last statement, whose result was {@code change}. */
@@ -431,20 +467,7 @@ final class SessionTransaction implements WriteContext {
             pendingCatalog.truncateStatements(savepoint.ddlCount());
         }
         if (savepoint.writeCount() != writeCount) {
-            writes.clear();
-            writeGrants.clear();
-            sourceGrants.clear();
-            bindings.clear();
-            if (pendingCatalog != null) {
-                pendingCatalog.forgetWrites();
-            }
-            writeCount = 0;
-            if (findPendingCatalog() != null) {
-                writes.holdChunks();
-            }
-            if (hasQuery) {
-                writes.addQuery();
-            }
+            discardWrites();
         }
         if (pendingCatalog != null && hasUndoneDdl) {
             redefineWrittenTables(pendingCatalog.getCatalog());
@@ -484,7 +507,8 @@ final class SessionTransaction implements WriteContext {
                             checkWriteGrants(committed);
                             bindings.checkWrittenTables(committed);
                         },
-                        findReadSnapshot()));
+                        findReadSnapshot(),
+                        writeCount == ddlWriteCount ? this::repeatCatalogChanges : null));
             }
             return OptionalLong.of(pendingCatalog.commit());
         }

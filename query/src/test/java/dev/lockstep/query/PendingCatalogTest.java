@@ -190,15 +190,26 @@ final class PendingCatalogTest {
                 .isEqualTo("ok");
     }
 
-    /** The keys of a table without a primary key are not known. */
-    @Test
-    @KnownBug(id = "H23", failure = "(?s).*the outcome of the slow commit.*40001.*")
-    void keepsASlowCheckOfWritesWhileOtherRowsOfAKeylessTableChange() {
-        runScript(other, "CREATE TABLE events (id integer)");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO events VALUES (1, 0)                                  | ok
+            INSERT INTO events SELECT 1, id FROM generate_series(1, 80000) id | ok
+            UPDATE events SET amount = amount + 1 WHERE id = 3                | ok
+            DELETE FROM events WHERE id = 3; INSERT INTO events VALUES (3, 0) | ok
+            INSERT INTO events VALUES (2, 0)                                  | 40001
+            INSERT INTO events SELECT 80002 - id, 0 FROM generate_series(1, 80000) id | 40001
+            UPDATE events SET id = 2 WHERE id = 3                             | 40001
+            UPDATE events SET id = 4 WHERE id = 2                             | 40001
+            DELETE FROM events WHERE id = 2                                   | 40001
+            TRUNCATE events                                                   | 40001
+            """)
+    void keepsASlowCheckOfWritesWhileOtherRowsOfAKeylessTableChange(String concurrentScript, String expectedOutcome) {
+        runScript(other, "CREATE TABLE events (id integer, amount integer); INSERT INTO events VALUES (2, 0)");
+        runScript(other, "INSERT INTO events VALUES (3, 0)");
 
-        assertThat(commitWithSlowCheck("DELETE FROM events WHERE id = 2", "INSERT INTO events VALUES (1)"))
+        assertThat(commitWithSlowCheck("DELETE FROM events WHERE id = 2", concurrentScript))
                 .as("the outcome of the slow commit")
-                .isEqualTo("ok");
+                .isEqualTo(expectedOutcome);
     }
 
     @Test

@@ -4,9 +4,13 @@ import static dev.lockstep.query.Scripts.findOutcome;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rewrites beside other writes and DDL, which PostgreSQL completes. */
 final class TableRewriteTest {
@@ -15,14 +19,53 @@ final class TableRewriteTest {
 
     private final SqlSession session = backend.openSession();
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE MATERIALIZED VIEW ids AS SELECT id FROM t"})
+    void rewritesATableThatIsBeingWritten(String view) {
+        runScript(session, "CREATE TABLE t AS SELECT 1 AS id, 5 AS fee; " + view);
+        runScript(
+                session,
+                "BEGIN; TABLE t; ALTER TABLE t ADD PRIMARY KEY (id), ALTER fee TYPE text USING fee * 2; ALTER TABLE t ADD tier int DEFAULT 7, ALTER fee SET NOT NULL");
+        runScript(backend.openSession(), "INSERT INTO t VALUES (2, 6)");
+
+        assertThat(findOutcome(session, "COMMIT")).isEqualTo("ok");
+        assertThat(runScript(session, "TABLE t ORDER BY id")).containsExactly("1|10|7", "2|12|7");
+        assertThat(runScript(session, view.isEmpty() ? "TABLE t" : "TABLE ids")).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT 1                        | CREATE TABLE unrelated (id int)      | ok    | 1
+            SELECT 1                        | INSERT INTO t VALUES (1)             | 23505 | 2
+            SELECT 1                        | INSERT INTO t VALUES (NULL)          | 23502 | 2
+            SELECT 1                        | ALTER TABLE t ALTER id TYPE text     | 40001 | 1
+            INSERT INTO t VALUES (3)        | INSERT INTO t VALUES (2)             | 40001 | 2
+            CREATE TABLE copy AS SELECT 1   | INSERT INTO t VALUES (2)             | 40001 | 2
+            """)
+    void repeatsOnlyATransactionOfDdlOnUnchangedDefinitions(
+            String statement, String concurrentScript, String expectedOutcome, int expectedRowCount) {
+        runScript(session, "CREATE TABLE t AS SELECT 1 AS id");
+        runScript(session, "BEGIN; ALTER TABLE t ADD PRIMARY KEY (id); " + statement);
+        runScript(backend.openSession(), concurrentScript);
+
+        assertThat(findOutcome(session, "COMMIT")).isEqualTo(expectedOutcome);
+        assertThat(session.getTransactionStatus()).isEqualTo(TransactionStatus.IDLE);
+        assertThat(runScript(session, "TABLE t")).hasSize(expectedRowCount);
+    }
+
+    /** Each copy outlasts its pause, as that of a large table does. */
     @Test
     @KnownBug(id = "H200", failure = "(?s)the outcome of the rewrite.*40001")
-    void rewritesATableThatIsBeingWritten() {
+    void rewritesATableThatIsWrittenDuringEveryCopy() {
         runScript(session, "CREATE TABLE t AS SELECT 1 AS id");
-        runScript(session, "BEGIN; ALTER TABLE t ADD PRIMARY KEY (id)");
-        runScript(backend.openSession(), "INSERT INTO t VALUES (2)");
+        Backend busy = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
+            if (method.getName().equals("beginTransaction")) {
+                runScript(session, "UPDATE t SET id = id + 1");
+            }
+            return method.invoke(backend, arguments);
+        });
 
-        assertThat(findOutcome(session, "COMMIT"))
+        assertThat(findOutcome(new SqlSession(busy, EmbeddedBackend.USER_NAME), "ALTER TABLE t ADD PRIMARY KEY (id)"))
                 .as("the outcome of the rewrite")
                 .isEqualTo("ok");
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextPosition where the next page starts, or {@link #END}
  * @param errors on the last page, this shard's share of the view's errors at the timestamp
  * @param errorCell the message for the first of a table's cells in the page that holds an error
- * @param sharedRuns the encoded {@link SharedRun}s that stand for further rows; see {@link ReadRequest#changedAfter}
+ * @param sharedRuns the encoded {@link SharedRun}s that stand for further rows; see {@link ReadRequest#sharedTimestamp}
  */
 public record ReadPage(
         int rowCount,

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param keys if present, only the table's rows with these normalized primary keys are read, with their exact sums
  * @param keepsFailingRows whether a row for which the filter fails is returned, instead of failing the read
  * @param changedAfter unless 0, only a keyed table's rows that have changed after this timestamp are read, as they were then and as they are at
- *     {@code timestamp}. If they do not fit one page, or are no longer known, the read fails with LIMIT_EXCEEDED. For a table without a primary key,
- *     the unchanged runs that checkpoints wrote up to this timestamp are returned as {@link SharedRun}s, unfiltered.
+ *     {@code timestamp}. If they do not fit one page, or are no longer known, the read fails with LIMIT_EXCEEDED. Of a table without a primary key,
+ *     the chunks that have changed after it are read, as of {@code timestamp} only.
+ * @param sharedTimestamp unless 0, the unchanged runs that checkpoints wrote up to this timestamp of a table without a primary key are returned as
+ *     {@link SharedRun}s, unfiltered
  * @param reduction unless null, the pages may have other rows with the same effect
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -36,6 +38,7 @@ public record ReadRequest(
         byte @Nullable [] keys,
         boolean keepsFailingRows,
         long changedAfter,
+        long sharedTimestamp,
         @Nullable Reduction reduction) {
     public static final long START = 0;
 
@@ -66,7 +69,7 @@ public record ReadRequest(
             byte @Nullable [] keys,
             boolean keepsFailingRows,
             long changedAfter) {
-        this(relationId, timestamp, filter, columns, position, keys, keepsFailingRows, changedAfter, null);
+        this(relationId, timestamp, filter, columns, position, keys, keepsFailingRows, changedAfter, 0, null);
     }
 
     /** @param areTrimmed whether each key also stands for those with trailing spaces in their varchar columns */
@@ -93,12 +96,44 @@ public record ReadRequest(
 
     public ReadRequest withPosition(long newPosition) {
         return new ReadRequest(
-                relationId, timestamp, filter, columns, newPosition, keys, keepsFailingRows, changedAfter, reduction);
+                relationId,
+                timestamp,
+                filter,
+                columns,
+                newPosition,
+                keys,
+                keepsFailingRows,
+                changedAfter,
+                sharedTimestamp,
+                reduction);
     }
 
     public ReadRequest withReduction(@Nullable Reduction newReduction) {
         return new ReadRequest(
-                relationId, timestamp, filter, columns, position, keys, keepsFailingRows, changedAfter, newReduction);
+                relationId,
+                timestamp,
+                filter,
+                columns,
+                position,
+                keys,
+                keepsFailingRows,
+                changedAfter,
+                sharedTimestamp,
+                newReduction);
+    }
+
+    public ReadRequest withSharedTimestamp(long newSharedTimestamp) {
+        return new ReadRequest(
+                relationId,
+                timestamp,
+                filter,
+                columns,
+                position,
+                keys,
+                keepsFailingRows,
+                changedAfter,
+                newSharedTimestamp,
+                reduction);
     }
 
     public byte[] encode() {
@@ -109,6 +144,7 @@ public record ReadRequest(
                 .writeNullable(keys, (bytes, _) -> writer.writeBytes(bytes))
                 .writeBoolean(keepsFailingRows)
                 .writeVarint(changedAfter)
+                .writeVarint(sharedTimestamp)
                 .writeNullable(reduction, Reduction::write)
                 .toByteArray();
     }
@@ -123,6 +159,7 @@ public record ReadRequest(
                 reader.readVarint(),
                 reader.readNullable(ByteReader::readBytes),
                 reader.readBoolean(),
+                reader.readVarint(),
                 reader.readVarint(),
                 reader.readNullable(Reduction::read));
     }

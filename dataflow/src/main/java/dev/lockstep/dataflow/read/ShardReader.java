@@ -137,7 +137,9 @@ public final class ShardReader {
             checkPosition(request, 0);
         }
         return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
-            case KeylessTable table when request.changedAfter() != 0 -> readSharingRuns(table, request);
+            case KeylessTable table when request.sharedTimestamp() != 0 -> readSharingRuns(table, request);
+            case KeylessTable table
+            when request.changedAfter() != 0 -> buildPage(request, 0, page -> readChangedChunks(table, request, page));
             case BaseTable _
             when request.filter().equals(Expressions.FALSE) && request.changedAfter() == 0 ->
                 buildPage(request, 0, _ -> ReadPage.END);
@@ -331,7 +333,7 @@ public final class ShardReader {
             while (position < limit && !page.isFull()) {
                 CheckpointManifest.ChunkRun run = table.getLog().findUnchangedRun(position, request.timestamp());
                 Batch rows = new Batch(table.getDefinition().columns().size(), 0);
-                if (run != null && run.part().timestamp() <= request.changedAfter()) {
+                if (run != null && run.part().timestamp() <= request.sharedTimestamp()) {
                     runs.add(new SharedRun(run.part().locator(), run.indexOffset(), run.bounds()));
                     position = run.toSequence();
                 } else if (prefetchChunk(table, table.getLog(), position, request.timestamp())) {
@@ -431,13 +433,31 @@ public final class ShardReader {
             RowSnapshot.lookUp(store, table.getRows(), request.timestamp(), keys, rows);
         }
         if (keys == null || !page.tryAddRows(table.toTableOrder(rows), MAX_LOOKUP_BYTES)) {
-            throw LockstepException.format(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the changes of table \"%s\" after timestamp=%d are too many or too old to list",
-                    table.getDefinition().name(),
-                    request.changedAfter());
+            throw createUnlistedChangesError(table, request);
         }
         return ReadPage.END;
+    }
+
+    private long readChangedChunks(KeylessTable table, ReadRequest request, PageBuilder page) {
+        if (request.changedAfter() < store.getHorizon()) {
+            throw createUnlistedChangesError(table, request);
+        }
+        return readChunks(
+                table,
+                table.getLog().selectChangedChunks(request.changedAfter()),
+                request,
+                page,
+                _ -> true,
+                page.getNeededColumns()::get,
+                rows -> rows);
+    }
+
+    private static LockstepException createUnlistedChangesError(BaseTable table, ReadRequest request) {
+        return LockstepException.format(
+                ErrorCode.LIMIT_EXCEEDED,
+                "the changes of table \"%s\" after timestamp=%d are too many or too old to list",
+                table.getDefinition().name(),
+                request.changedAfter());
     }
 
     /** {@code filler} adds rows to the page and returns the next position. */

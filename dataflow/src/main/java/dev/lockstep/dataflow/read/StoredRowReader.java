@@ -45,7 +45,7 @@ public final class StoredRowReader {
 
     public StoredRowReader(CatalogRelation relation, StoredRelation stored, ReadRequest request) {
         checkArgument(
-                request.keys() == null && request.changedAfter() == 0,
+                request.keys() == null && request.changedAfter() == 0 && request.sharedTimestamp() == 0,
                 "stored rows of relationId=%s are selected only by a filter",
                 relation.id());
         this.relation = relation;

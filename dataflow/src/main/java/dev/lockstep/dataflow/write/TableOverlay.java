@@ -203,7 +203,7 @@ public final class TableOverlay {
         finishedRuleCount = rules.size();
     }
 
-    /** Returns false if the statements so far have the same outcomes whether or not the keyed table stores {@code rows}. */
+    /** Returns false if the statements so far have the same outcomes whether or not the table stores {@code rows}. */
     public boolean dependsOnRows(Batch rows, ValuePool rowPool) {
         BitSet selection = new BitSet();
         try (RuleSelector selector = new RuleSelector(0)) {
@@ -212,7 +212,7 @@ public final class TableOverlay {
             trimmedKeyShapes.forEach(shape -> selector.selectRows(shape, rows, rowPool, selection));
         }
         boolean isDependent = !selection.isEmpty();
-        for (int index = 0; index < rows.getRowCount() && !isDependent; index++) {
+        for (int index = 0; table.hasPrimaryKey() && index < rows.getRowCount() && !isDependent; index++) {
             row.loadStoredRow(rows, index, rowPool, pool);
             isDependent = store.findEntry(row) != OverlayStore.ABSENT;
             finishRow();

@@ -119,7 +119,7 @@ final class ExportWriter implements AutoCloseable {
         return startWrite(receiver -> lease.runWhenGranted(() -> receiver.accept(true)));
     }
 
-    /** @param sharedTimestamp see {@link ReadRequest#changedAfter} for a table without a primary key; otherwise 0 */
+    /** @param sharedTimestamp see {@link ReadRequest#sharedTimestamp} */
     CompletableFuture<ExportedRelation> exportRelation(CatalogRelation relation, long sharedTimestamp) {
         List<Integer> columns =
                 IntStream.range(0, relation.columns().size()).boxed().toList();
@@ -129,14 +129,12 @@ final class ExportWriter implements AutoCloseable {
                 .openScan(
                         snapshot,
                         new ReadRequest(
-                                relation.id(),
-                                snapshot.timestamp(),
-                                Expressions.TRUE,
-                                columns,
-                                ReadRequest.START,
-                                null,
-                                false,
-                                sharedTimestamp));
+                                        relation.id(),
+                                        snapshot.timestamp(),
+                                        Expressions.TRUE,
+                                        columns,
+                                        ReadRequest.START)
+                                .withSharedTimestamp(sharedTimestamp));
         StoredRowWriter writer =
                 new StoredRowWriter(snapshot.catalog(), relation.id(), SORT_BUFFER_BYTES, packer::appendBytes);
         return copyPages(scan, scan.fetchPages(), writer)

@@ -220,14 +220,14 @@ final class OutcomePredictor implements AutoCloseable {
     boolean holdsAt(TableDefinition table, long evaluatedTimestamp, Snapshot snapshot) {
         TableState state = requireNonNull(tables.get(table.id()));
         TableOverlay overlay = state.overlay;
-        if (overlay == null || !table.hasPrimaryKey()) {
+        if (overlay == null) {
             return false;
         }
         AtomicBoolean isAffected = new AtomicBoolean();
         try {
             return workLimit.runEvaluation(waiter, table, () -> {
                 createStoredRows(state).readChangedRows(evaluatedTimestamp, snapshot, (rows, pool) -> {
-                    isAffected.set(overlay.dependsOnRows(rows, pool));
+                    isAffected.compareAndSet(false, overlay.dependsOnRows(rows, pool));
                     return !isAffected.get();
                 });
                 return !isAffected.get();
