@@ -6,4 +6,4 @@
 
 **Cause.** The changelog was wrong. Both have always been strict reads, which no source's lag refuses; only `min_timestamp` was extended to them.
 
-**Fix.** The changelog and docs/sql.md say so. The product is unchanged, so the tester's script, which expects the refusal, still fails. To check a source before a copy, begin the block with a bounded `SELECT` of it.
+**Fix.** The changelog and docs/sql.md say so. The product is unchanged, so the tester's script, which expects the refusal, still fails.
