@@ -20,6 +20,13 @@ public record Column(String name, DataType type, boolean nullable) {
                                 .equals(right.get(index).type.removeBounds()));
     }
 
+    /** Returns whether a feed with one list of columns can continue with the other. */
+    public static boolean haveSameWordsAndNames(List<Column> left, List<Column> right) {
+        return haveSameWords(left, right)
+                && IntStream.range(0, left.size())
+                        .allMatch(index -> left.get(index).name.equals(right.get(index).name));
+    }
+
     public Column withName(String newName) {
         return new Column(newName, type, nullable);
     }

@@ -191,6 +191,17 @@ class ClientCallbacksTest {
     })
     void endsAFeedWithoutACursorWhoseViewLosesItsNameDuringAFailover(String removal, boolean isRecreated)
             throws Exception {
+        assertThat(changeViewDuringFailover(removal, isRecreated)).isEqualTo(ErrorCode.VIEW_DROPPED);
+    }
+
+    @Test
+    void endsAFeedWithoutACursorWhoseColumnIsRenamedDuringAFailover() throws Exception {
+        assertThat(changeViewDuringFailover("ALTER MATERIALIZED VIEW @_ratio RENAME ratio TO quotient", false))
+                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    /** Returns the error that ends a feed which began while its view was in error. */
+    private ErrorCode changeViewDuringFailover(String statement, boolean isRecreated) throws Exception {
         String creation =
                 "CREATE MATERIALIZED VIEW %1$s_ratio AS SELECT 1 / balance AS ratio FROM %1$s".formatted(name);
         cluster.administrator.execute(creation);
@@ -203,9 +214,9 @@ class ClientCallbacksTest {
 
         proxy.discardReplies();
         cluster.administrator.execute("DELETE FROM " + name);
-        cluster.administrator.execute(removal.replace("@", name) + "; " + (isRecreated ? creation : ""));
+        cluster.administrator.execute(statement.replace("@", name) + "; " + (isRecreated ? creation : ""));
         proxy.restoreReplies();
 
-        assertThat(LockstepException.from(awaitFailure(subscription)).getCode()).isEqualTo(ErrorCode.VIEW_DROPPED);
+        return LockstepException.from(awaitFailure(subscription)).getCode();
     }
 }

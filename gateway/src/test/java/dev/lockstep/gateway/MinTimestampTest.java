@@ -54,6 +54,8 @@ class MinTimestampTest {
                 "%s; INSERT INTO @ TABLE @ AS OF #",
                 "%s; SELECT count(*) FROM pg_views",
                 "%s; EXPLAIN TABLE @",
+                "%s; CREATE TABLE @_new (id int); EXPLAIN TABLE @; ROLLBACK",
+                "%s; CREATE TABLE @_new (id int); SELECT count(*) FROM pg_views; ROLLBACK",
                 "TABLE @; %s; TABLE @"
             })
     void refusesACursorOfAnotherHistory(String script) {

@@ -178,6 +178,19 @@ class NamedSnapshotTest {
     }
 
     @Test
+    void appliesALaterGrantOnAllTablesToADroppedTable() {
+        createTable();
+        execute("CREATE USER @ PASSWORD 'secret'");
+        String query = "SELECT rate FROM %s WHERE id = 1 AS OF %d".formatted(name, createSnapshot());
+        execute("DROP TABLE @");
+        try (LockstepClient user = connectUser()) {
+            assertThatThrownBy(() -> user.query(query)).isInstanceOf(LockstepException.class);
+            execute("GRANT READ ON ALL TABLES TO @");
+            assertThat(user.query(query).getValue(0, 0)).isEqualTo(10L);
+        }
+    }
+
+    @Test
     void preparesAQueryOfATableThatOnlyASnapshotHas() {
         createTable();
         createSnapshot();

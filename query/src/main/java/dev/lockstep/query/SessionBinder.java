@@ -311,11 +311,12 @@ final class SessionBinder {
                 newest.getTables(), candidate -> candidate.evolution().originalId() == originalId, null);
     }
 
-    /** A dropped relation has no grants. Those of {@code catalog}, which has it, apply until any of the user's is revoked. */
+    /** A dropped relation has no grants. The user's on all relations apply, and those of {@code catalog}, which has it, until any is revoked. */
     private static void checkDroppedGrant(Catalog catalog, CatalogUser newestUser, Grant grant) {
         CatalogUser earlierUser = catalog.findUser(newestUser.name());
         catalog.checkGrant(
                 earlierUser != null
+                                && !newestUser.hasGrant(grant)
                                 && earlierUser.nonce() == newestUser.nonce()
                                 && earlierUser.revocationCount() == newestUser.revocationCount()
                         ? earlierUser

@@ -131,6 +131,8 @@ record SnapshotBinder(
         if (!binder.lastStatementNamesRelations()) {
             return statement;
         }
+        ReadOptions catalogOptions = binder.lastStatementReadsOnlyStatus() ? ReadOptions.STRICT : options;
+        Catalog fresh = binder.fetchCatalog(catalogOptions, binder.findSeenTimestamp(parsed, values));
         if (transaction.findPendingCatalog() != null) {
             if (findQuery(statement) == null) {
                 binder.getLastGrants().forEach(grant -> transaction.checkCommitted(grant.relationId()));
@@ -140,12 +142,7 @@ record SnapshotBinder(
             }
             return statement;
         }
-        ReadOptions catalogOptions = binder.lastStatementReadsOnlyStatus() ? ReadOptions.STRICT : options;
-        return binder.fetchCatalog(catalogOptions, binder.findSeenTimestamp(parsed, values))
-                                .getVersion()
-                        == binder.getLastCatalogVersion()
-                ? statement
-                : bindStatement();
+        return fresh.getVersion() == binder.getLastCatalogVersion() ? statement : bindStatement();
     }
 
     /** Returns whether the query that was bound last depends on its timestamp, if only by the definition of a view. */

@@ -56,10 +56,23 @@ public final class FeedProtocol {
             case Message.FeedPage page when page.isComplete() -> deliverEvent(mergePendingParts(page));
             case Message.FeedPage page -> pendingParts.addAll(page.parts());
             case Message.FeedStart start -> {
+                checkSameColumns(start.schemas());
                 schemas = start.schemas();
                 viewIds = start.viewIds();
             }
             default -> throw Connection.createUnexpectedMessageError(message);
+        }
+    }
+
+    /** Without a cursor, the gateway cannot tell that the columns have changed since the previous connection. */
+    private void checkSameColumns(List<List<Column>> newSchemas) {
+        for (int viewIndex = 0; viewIndex < schemas.size(); viewIndex++) {
+            if (!Column.haveSameWordsAndNames(schemas.get(viewIndex), newSchemas.get(viewIndex))) {
+                throw LockstepException.format(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "the columns of view \"%s\" have changed while the feed was disconnected; subscribe again",
+                        request.viewNames().get(viewIndex));
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.feed;
 
-import com.google.common.collect.Lists;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
@@ -48,9 +47,7 @@ final class Admission {
         subscriber.loginVersion = Math.min(subscriber.loginVersion, catalog.getVersion());
         for (FeedView view : request.views()) {
             CatalogRelation current = FeedViews.getNamedView(catalog, view.id(), view.name());
-            if (!Column.haveSameWords(view.columns(), current.columns())
-                    || !Lists.transform(view.columns(), Column::name)
-                            .equals(Lists.transform(current.columns(), Column::name))
+            if (!Column.haveSameWordsAndNames(view.columns(), current.columns())
                     || hasChangedColumnsSince(catalog, view.id(), subscriber.admissionVersion)) {
                 throw LockstepException.format(
                         ErrorCode.CURSOR_EXPIRED,
