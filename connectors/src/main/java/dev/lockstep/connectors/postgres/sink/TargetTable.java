@@ -76,6 +76,7 @@ final class TargetTable {
 
     /** Returns whether the table exists. If so, it must be a sink's, with the view's columns, which may have bounds that the view's have lost. */
     boolean checkExisting() throws SQLException {
+        checkOrdinaryTable();
         List<String> existing = fetchColumnDefinitions();
         List<String> missing = listColumnDefinitions();
         missing.removeAll(existing);
@@ -131,11 +132,20 @@ final class TargetTable {
                 WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped""", row -> SqlText.quoteIdentifier(row.getString(1)) + " " + row.getString(2), name);
     }
 
+    /** The triggers guard no partition or other table behind a relation, and a ctid identifies a row only within one table. */
+    private void checkOrdinaryTable() throws SQLException {
+        if (!queryRows(connection, "SELECT FROM pg_class WHERE oid = to_regclass(?) AND relkind <> 'r'", _ -> true, name)
+                .isEmpty()) {
+            throw ConnectorException.createPermanent(
+                    "%s is partitioned or not a table, so the sink cannot keep other writers out; drop or rename it, and the sink creates an ordinary table",
+                    name);
+        }
+    }
+
     /** A child's rows appear in the table without firing its triggers, and a snapshot would delete them. */
     private void checkNoChildren() throws SQLException {
         List<String> childNames = queryRows(connection, """
-                SELECT inhrelid::regclass FROM pg_inherits JOIN pg_class ON oid = inhrelid
-                WHERE inhparent = to_regclass(?) AND NOT relispartition""", row -> row.getString(1), name);
+                SELECT inhrelid::regclass FROM pg_inherits WHERE inhparent = to_regclass(?)""", row -> row.getString(1), name);
         if (!childNames.isEmpty()) {
             throw ConnectorException.createPermanent(
                     "table %s has the inheritance children %s; remove them with ALTER TABLE ... NO INHERIT",

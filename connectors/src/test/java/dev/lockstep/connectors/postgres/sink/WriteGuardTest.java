@@ -103,6 +103,19 @@ final class WriteGuardTest extends SinkFixture {
     }
 
     @Test
+    void failsWhileATableIsPartitioned() throws SQLException {
+        executeInTarget("""
+                ALTER TABLE $v RENAME TO former; CREATE TABLE $v (LIKE former) PARTITION BY LIST (value);
+                CREATE TABLE other_values PARTITION OF $v DEFAULT""");
+        waitForFailure(CLUSTER, "is partitioned");
+
+        executeInTarget("DROP TABLE $v");
+        CLUSTER.execute(expandName("ALTER SINK $v RETRY"));
+
+        waitForValue("1");
+    }
+
+    @Test
     void leavesATableWritableThatADumpCreatesWithItsTriggers() throws SQLException {
         executeInTarget("CREATE TABLE restored (LIKE $v)");
         List<String> triggers = queryTarget("SELECT replace(pg_get_triggerdef(oid), '$v', 'restored') FROM pg_trigger");
