@@ -42,7 +42,7 @@ final class SnapshotImporter {
 
     private final ClusterConnection cluster;
     private final Archive archive;
-    private final Map<String, Boolean> isArchivedByName = new HashMap<>();
+    private final Map<String, Boolean> isDroppedByName = new HashMap<>();
     private @Nullable Base newestBase;
     private Supplier<Map<String, Lease>> archivedLeases = Map::of;
     private @Nullable Long importedHash;
@@ -94,7 +94,7 @@ final class SnapshotImporter {
         NavigableMap<String, Lease> local = new TreeMap<>(cluster.listLeases(LeaseTable.SNAPSHOT_PREFIX));
         Set<String> missingNames = Sets.difference(archived.keySet(), local.keySet());
         if (missingNames.isEmpty()) {
-            commitUpdate(state, createRemoval(archived, local));
+            commitUpdate(state, createRemoval(base, archived, local));
             importedHash = base.namedSnapshotHash();
             return;
         }
@@ -102,7 +102,7 @@ final class SnapshotImporter {
         try {
             addSnapshot(state, base, name, requireNonNull(archived.get(name)), local.lastEntry());
         } catch (LockstepException failure) {
-            LeaseUpdate removal = createRemoval(archived, local);
+            LeaseUpdate removal = createRemoval(base, archived, local);
             if (removal.removedNames().isEmpty()) {
                 throw failure;
             }
@@ -110,18 +110,21 @@ final class SnapshotImporter {
         }
     }
 
-    /** Removes the snapshots that the primary has dropped. It also marks the others, which a standby of release 0.2.0 has not done for its first base. */
-    private LeaseUpdate createRemoval(Map<String, Lease> archived, Map<String, Lease> local) {
+    /**
+     * Removes the snapshots that the primary has dropped. It also marks the others, which a standby of release 0.2.0 has not done, unless
+     * that release wrote {@code base}: the present primary may then be a successor that lacks them.
+     */
+    private LeaseUpdate createRemoval(Base base, Map<String, Lease> archived, Map<String, Lease> local) {
         Map<String, Lease> marked = Maps.transformValues(
                 Maps.filterEntries(
                         local,
-                        lease -> archived.containsKey(lease.getKey())
+                        lease -> base.retention() != null && archived.containsKey(lease.getKey())
                                 && !lease.getValue().isMirrored()),
                 Lease::toMirrored);
         Set<String> droppedNames = Maps.filterEntries(
                         local,
                         lease -> !archived.containsKey(lease.getKey())
-                                && (lease.getValue().isMirrored() || wasArchived(lease.getKey())))
+                                && (lease.getValue().isMirrored() || wasDropped(lease.getKey())))
                 .keySet();
         return new LeaseUpdate(new TreeMap<>(marked), List.copyOf(droppedNames), Map.of(), BlobRanges.EMPTY);
     }
@@ -147,27 +150,39 @@ final class SnapshotImporter {
         }
     }
 
-    /** Returns whether the bases that followed the snapshot's creation have it. Once they have expired, it counts as the standby's own. */
-    private boolean wasArchived(String leaseName) {
-        return isArchivedByName.computeIfAbsent(leaseName, _ -> {
+    /**
+     * Returns whether a primary has dropped the snapshot: the last base that has it is followed by one of the same incarnation. A successor
+     * of release 0.2.0 lacks snapshots that nobody has dropped. Once the bases that have it have expired, it counts as the standby's own.
+     */
+    private boolean wasDropped(String leaseName) {
+        return isDroppedByName.computeIfAbsent(leaseName, _ -> {
             long timestamp = Long.parseLong(leaseName.split("/", 3)[1]);
             long firstNumber = archive.findBase(timestamp).number();
-            Set<Long> searchedHashes = Sets.newHashSet(0L);
+            Map<Long, Boolean> hasLeaseByHash = new HashMap<>(Map.of(0L, false));
+            Base lastHolder = null;
+            Base successor = null;
             for (long number : Iterables.filter(archive.listBaseNumbers(), listed -> listed >= firstNumber)) {
                 Base base = archive.getBases().findIntactObject(number).orElse(null);
-                if (base != null
-                        && searchedHashes.add(base.namedSnapshotHash())
-                        && RestorePoint.readLeases(archive, base)
-                                .findLeases(leaseName)
-                                .containsKey(leaseName)) {
-                    return true;
+                if (base == null) {
+                    continue;
                 }
-                if (base != null && base.timestamp() > timestamp + MAX_EXPORT_DURATION.toMillis()) {
+                if (hasLeaseByHash.computeIfAbsent(
+                        base.namedSnapshotHash(),
+                        _ -> RestorePoint.readLeases(archive, base).findLeases(leaseName).containsKey(leaseName))) {
+                    lastHolder = base;
+                    successor = null;
+                } else if (lastHolder == null && base.timestamp() > timestamp + MAX_EXPORT_DURATION.toMillis()) {
                     break;
+                } else if (successor == null) {
+                    successor = base;
                 }
             }
-            return false;
+            return lastHolder != null && successor != null && readIncarnationId(lastHolder) == readIncarnationId(successor);
         });
+    }
+
+    private long readIncarnationId(Base base) {
+        return archive.getSegments().readObject(base.segmentNumber()).incarnationId();
     }
 
     /** Returns the root of the copy, which shares the blobs in {@code existingIds}. */

@@ -1,5 +1,11 @@
 package dev.lockstep.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.UnaryOperator;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.backup.Switchover;
+import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.backup.RestorePoint;
@@ -143,6 +149,45 @@ class EarlierArchiveTest extends ArchiveFixture {
         simulation.runFor(Duration.ofSeconds(8));
 
         assertThat(sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX)).containsOnlyKeys(name + "_own");
+    }
+
+    /** The promotion is like that of release 0.2.0, which imported no snapshot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsUnmarkedSnapshotThatSuccessorNeverHad(boolean followsBeforeFirstBaseOfSuccessor) {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        BackupTools successor = startPausedStandby();
+        SnapshotService snapshots =
+                workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
+        simulation.runUntilComplete(snapshots.createSnapshot("year_end", null, () -> {}), TIMEOUT);
+        // The workload's clients do not expect a standby's refusals.
+        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
+        tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        agents.forEach(SimulatedNode::kill);
+        SequencerNode sequencer = cluster.getSequencers().getFirst();
+        Map<String, Lease> unmarked = new TreeMap<>(Maps.transformValues(
+                sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX),
+                lease -> new Lease(lease.roots(), BlobRanges.EMPTY)));
+        simulation.runUntilComplete(
+                sequencer.updateLeases(new LeaseUpdate(unmarked, List.of(), Map.of(), BlobRanges.EMPTY)), TIMEOUT);
+        removeRetention(Base::firstSegmentNumber);
+        successor.runCommand((connection, archive) -> new Switchover(connection, archive)
+                .withoutSnapshots()
+                .promoteStandby(null, false, UnaryOperator.identity()));
+        if (followsBeforeFirstBaseOfSuccessor) {
+            agents.forEach(SimulatedNode::start);
+            simulation.runFor(Duration.ofSeconds(8));
+            agents.forEach(SimulatedNode::kill);
+        }
+        successor.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        simulation.runUntil(() -> tools.openArchive().findBase(Long.MAX_VALUE).namedSnapshotHash() == 0, TIMEOUT);
+        long timestamp = simulation.getWallMillis() + 3_000;
+
+        agents.forEach(SimulatedNode::start);
+        simulation.runUntil(() -> sequencer.getLatestTimestamp() > timestamp, TIMEOUT);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX)).hasSize(1).isEqualTo(unmarked);
     }
 
     /** Rewrites the newest base without a retention, and returns it. */
