@@ -118,7 +118,8 @@ final class SnapshotImporter {
         Map<String, Lease> marked = Maps.transformValues(
                 Maps.filterEntries(
                         local,
-                        lease -> base.retention() != null && archived.containsKey(lease.getKey())
+                        lease -> base.retention() != null
+                                && archived.containsKey(lease.getKey())
                                 && !lease.getValue().isMirrored()),
                 Lease::toMirrored);
         Set<String> droppedNames = Maps.filterEntries(
@@ -168,7 +169,9 @@ final class SnapshotImporter {
                 }
                 if (hasLeaseByHash.computeIfAbsent(
                         base.namedSnapshotHash(),
-                        _ -> RestorePoint.readLeases(archive, base).findLeases(leaseName).containsKey(leaseName))) {
+                        _ -> RestorePoint.readLeases(archive, base)
+                                .findLeases(leaseName)
+                                .containsKey(leaseName))) {
                     lastHolder = base;
                     successor = null;
                 } else if (lastHolder == null && base.timestamp() > timestamp + MAX_EXPORT_DURATION.toMillis()) {
@@ -177,7 +180,9 @@ final class SnapshotImporter {
                     successor = base;
                 }
             }
-            return lastHolder != null && successor != null && readIncarnationId(lastHolder) == readIncarnationId(successor);
+            return lastHolder != null
+                    && successor != null
+                    && readIncarnationId(lastHolder) == readIncarnationId(successor);
         });
     }
 

@@ -2,6 +2,7 @@ package dev.lockstep.cli;
 
 import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import java.nio.channels.FileChannel;
@@ -68,6 +69,23 @@ final class ReleasedStorageIT {
 
         waitUntil(() -> database.execute("ALTER MATERIALIZED VIEW IF EXISTS branch_totals RENAME TO renamed_totals"));
         verifyResults(database, "snapshot", " AS OF " + database.queryLong("SELECT timestamp FROM lockstep.snapshots"));
+    }
+
+    @Test
+    void startsAStandbyBeforeItsPrimaryIsUpgraded() throws Exception {
+        String target = "--data-directory " + directory.resolve("standby");
+
+        assertThat(command.run(
+                        "cluster start %s --standby-of %s --sequencers 1 --log-nodes 1 --workers 1 --gateways 1 --pool risk=1 --node-option threads=1"
+                                .formatted(target, directory.resolve("archive"))))
+                .contains("upgrade the primary, or promote this cluster");
+
+        Database database =
+                RunningCluster.attach(directory.resolve("standby"), command).getDatabase();
+        assertThat(database.queryLong("SELECT count(*) FROM accounts")).isEqualTo(200);
+        assertThatThrownBy(() -> database.execute("TABLE branch_totals")).hasMessageContaining("On a standby");
+        command.run("cluster promote --discard-after 1 " + target);
+        verifyResults(database, "last", "");
     }
 
     private Database restoreCluster(String location) throws Exception {

@@ -83,6 +83,10 @@ public final class Gateway implements Backend {
     /** The user that a new cluster starts with. */
     public static final String SUPERUSER_NAME = "lockstep";
 
+    /** The failure of the health check while {@link #awaitsUpgradeOfPrimary}. */
+    public static final String OUTDATED_STANDBY_MESSAGE =
+            "this standby serves its tables, but no view until it has imported the upgrade of its primary; upgrade the primary, or promote this cluster";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
     private static final Duration BOOTSTRAP_RETRY_DELAY = Duration.ofMillis(100);
     private static final long MAX_HEALTHY_STALL_MILLIS = 2000;
@@ -136,7 +140,12 @@ public final class Gateway implements Backend {
         statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
 
         bootstrapCatalog(initialPassword);
-        ViewUpgrader.start(environment, this, catalogs, workers.getCoordinator());
+        ViewUpgrader.start(
+                environment,
+                this,
+                catalogs,
+                workers.getCoordinator(),
+                () -> getHistory().isStandby());
         ViewMover.start(environment, this, pools);
     }
 
@@ -234,9 +243,17 @@ public final class Gateway implements Backend {
 
     /** Returns whether users can log in, the views are upgraded and current timestamps are being published. */
     public boolean isServing() {
+        return isPublishing() && !ViewRebuilds.hasOldBindings(getCachedCatalog());
+    }
+
+    /** Returns whether this is a standby that would serve, but has not imported the catalog in which its primary upgrades the views. */
+    public boolean awaitsUpgradeOfPrimary() {
+        return getHistory().isStandby() && ViewRebuilds.hasOldBindings(getCachedCatalog()) && isPublishing();
+    }
+
+    private boolean isPublishing() {
         return getCachedCatalog().getVersion() > 0
                 && snapshots.isCaughtUp()
-                && !ViewRebuilds.hasOldBindings(getCachedCatalog())
                 && Math.max(getStallMillis(), catalogs.getAgeMillis()) < MAX_HEALTHY_STALL_MILLIS;
     }
 

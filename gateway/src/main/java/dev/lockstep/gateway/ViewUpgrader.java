@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +28,18 @@ final class ViewUpgrader {
     private final Backend backend;
     private final CatalogCache catalogs;
     private final CoordinatorClient coordinator;
+    private final BooleanSupplier standbyCheck;
     private final Executor planner;
     private boolean mayHaveOldBindings = true;
     private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
 
     private ViewUpgrader(
-            Environment environment, Backend backend, CatalogCache catalogs, CoordinatorClient coordinator) {
+            Environment environment,
+            Backend backend,
+            CatalogCache catalogs,
+            CoordinatorClient coordinator,
+            BooleanSupplier standbyCheck) {
+        this.standbyCheck = standbyCheck;
         this.environment = environment;
         this.backend = backend;
         this.catalogs = catalogs;
@@ -40,16 +47,23 @@ final class ViewUpgrader {
         this.planner = environment.createComputeExecutor("view-upgrade");
     }
 
-    static void start(Environment environment, Backend backend, CatalogCache catalogs, CoordinatorClient coordinator) {
+    /** Does nothing while {@code standbyCheck} returns true, since a standby commits no catalog. */
+    static void start(
+            Environment environment,
+            Backend backend,
+            CatalogCache catalogs,
+            CoordinatorClient coordinator,
+            BooleanSupplier standbyCheck) {
         environment
                 .getScheduler()
                 .scheduleRepeating(
-                        CHECK_INTERVAL, new ViewUpgrader(environment, backend, catalogs, coordinator)::upgradeIfNeeded);
+                        CHECK_INTERVAL,
+                        new ViewUpgrader(environment, backend, catalogs, coordinator, standbyCheck)::upgradeIfNeeded);
     }
 
     private void upgradeIfNeeded() {
         Catalog catalog = backend.getCachedCatalog();
-        if (catalog.getVersion() == 0 || !attempt.isDone()) {
+        if (catalog.getVersion() == 0 || !attempt.isDone() || standbyCheck.getAsBoolean()) {
             return;
         }
         if (catalog.findPreparedPlan() != null) {

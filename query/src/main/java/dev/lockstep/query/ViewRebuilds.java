@@ -60,7 +60,8 @@ public final class ViewRebuilds {
             if (catalog.findRelation(remainingIds.remove()) instanceof CatalogView view && visitedIds.add(view.id())) {
                 if (view.hasOldBinding()) {
                     throw new LockstepException(
-                            ErrorCode.UNAVAILABLE, "the views of an earlier release are being upgraded; retry");
+                            ErrorCode.UNAVAILABLE,
+                            "the views of an earlier release are being upgraded; retry. On a standby, that needs the upgrade of its primary, or a promotion");
                 }
                 remainingIds.addAll(view.dependencyIds());
             }

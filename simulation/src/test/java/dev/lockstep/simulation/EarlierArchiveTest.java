@@ -1,19 +1,16 @@
 package dev.lockstep.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.UnaryOperator;
-import dev.lockstep.sequencer.NodeRole;
-import dev.lockstep.backup.Switchover;
-import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
+import dev.lockstep.backup.Switchover;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.ObjectSeries;
 import dev.lockstep.query.SnapshotService;
+import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.simulation.cluster.BackupTools;
@@ -28,7 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Archives in the states that release 0.2.0 leaves. */
 class EarlierArchiveTest extends ArchiveFixture {
@@ -187,7 +187,9 @@ class EarlierArchiveTest extends ArchiveFixture {
         simulation.runUntil(() -> sequencer.getLatestTimestamp() > timestamp, TIMEOUT);
         simulation.runFor(Duration.ofSeconds(3));
 
-        assertThat(sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX)).hasSize(1).isEqualTo(unmarked);
+        assertThat(sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX))
+                .hasSize(1)
+                .isEqualTo(unmarked);
     }
 
     /** Rewrites the newest base without a retention, and returns it. */

@@ -6,6 +6,7 @@ import dev.lockstep.cli.backup.StandbyOptions;
 import dev.lockstep.cli.options.ClusterTarget;
 import dev.lockstep.cli.options.JsonPrinter;
 import dev.lockstep.cli.options.LocalClusterOptions;
+import dev.lockstep.gateway.Gateway;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.server.AdminClient;
@@ -39,9 +40,13 @@ public final class ClusterCommand {
             throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(dataDirectory);
         standby.prepareCluster(cluster, options);
-        options.startCluster(cluster);
-        System.out.printf(
-                "The cluster is serving, with %d nodes.%n", cluster.getNodes().size());
+        if (options.startCluster(cluster)) {
+            System.out.printf(
+                    "The cluster is serving, with %d nodes.%n",
+                    cluster.getNodes().size());
+        } else {
+            System.out.printf("The nodes run; %s.%n", Gateway.OUTDATED_STANDBY_MESSAGE);
+        }
         StatusPrinter.printConnectionHelp(cluster);
     }
 

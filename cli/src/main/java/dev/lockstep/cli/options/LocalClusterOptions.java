@@ -73,7 +73,8 @@ public final class LocalClusterOptions {
         return text.isEmpty() ? null : ArchiveLocation.parseLocation(text);
     }
 
-    public void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    /** Returns the result of {@link LocalCluster#start}. */
+    public boolean startCluster(LocalCluster cluster) throws IOException, InterruptedException {
         // A later start may have another working directory.
         for (String name : List.of(ARCHIVE_OPTION, "standby-of", "cold-storage")) {
             nodeOptions.computeIfPresent(
@@ -90,6 +91,7 @@ public final class LocalClusterOptions {
         counts.compute(NodeRole.GATEWAY, (_, _) -> gatewayCount);
         counts.compute(NodeRole.LOG, (_, _) -> logNodeCount);
         counts.compute(NodeRole.SEQUENCER, (_, _) -> sequencerCount);
-        cluster.start(getLauncher(), counts, Maps.filterKeys(poolSizes, pool -> !Pools.isDefault(pool)), nodeOptions);
+        return cluster.start(
+                getLauncher(), counts, Maps.filterKeys(poolSizes, pool -> !Pools.isDefault(pool)), nodeOptions);
     }
 }

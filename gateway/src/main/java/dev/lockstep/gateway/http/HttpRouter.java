@@ -147,7 +147,11 @@ final class HttpRouter {
     private void servePublicPath(HttpExchange exchange, String path) {
         if (path.equals("/health")) {
             if (!gateway.isServing()) {
-                throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
+                throw new LockstepException(
+                        ErrorCode.UNAVAILABLE,
+                        gateway.awaitsUpgradeOfPrimary()
+                                ? Gateway.OUTDATED_STANDBY_MESSAGE
+                                : "the gateway is not publishing timestamps");
             }
             exchange.sendJson(describeHealth(exchange));
         } else if (!ConsoleFiles.serveFile(exchange, path)) {

@@ -15,6 +15,7 @@ import dev.lockstep.server.local.LocalNode.GatewayPorts;
 import dev.lockstep.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -35,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +50,24 @@ public final class LocalCluster {
     public static final String PASSWORD_NONCE_OPTION = "standby-password-nonce";
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration UPGRADE_IMPORT_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration PORT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** A gateway's state, in ascending order. */
+    private enum Health {
+        UNAVAILABLE,
+        OUTDATED_STANDBY,
+        SERVING;
+
+        static Health parseResponse(HttpResponse<String> response) {
+            if (response.statusCode() == HttpURLConnection.HTTP_OK) {
+                return SERVING;
+            }
+            return response.body().contains(Gateway.OUTDATED_STANDBY_MESSAGE) ? OUTDATED_STANDBY : UNAVAILABLE;
+        }
+    }
 
     private final ClusterDirectory directory;
 
@@ -77,8 +94,9 @@ public final class LocalCluster {
      * @param launcher the {@code lockstep} script
      * @param poolSizes the number of workers in each pool other than the default one
      * @param nodeOptions options of {@code lockstep node}, which are remembered for later starts; an empty value removes one
+     * @return false for a standby whose views await the upgrade of its primary
      */
-    public void start(
+    public boolean start(
             Path launcher,
             Map<NodeRole, Integer> nodeCounts,
             Map<String, Integer> poolSizes,
@@ -104,13 +122,15 @@ public final class LocalCluster {
                 started.put(node, getProcess(node).start(launcher, settings));
             }
         }
+        boolean servesViews = true;
         if (!awaitsRestore) {
-            waitUntilServing(started);
+            servesViews = waitUntilServing(started);
             waitUntilPoolsHaveJoined(started);
         }
         for (Map.Entry<LocalNode, Process> entry : started.entrySet()) {
             NodeProcess.setSessionNiceness(entry.getValue(), settings.getNiceness(entry.getKey()));
         }
+        return servesViews;
     }
 
     /** Checks that the directory may receive an archived cluster, and gives it the secrets in the files that are not null. */
@@ -318,8 +338,11 @@ public final class LocalCluster {
         }
     }
 
-    /** Waits for every gateway that was just started; if none was, for any gateway, since the others may be paused. */
-    private void waitUntilServing(Map<LocalNode, Process> started) throws IOException, InterruptedException {
+    /**
+     * Waits for every gateway that was just started; if none was, for any gateway, since the others may be paused. Returns false if a standby
+     * has awaited the upgrade of its primary for {@link #UPGRADE_IMPORT_TIMEOUT}.
+     */
+    private boolean waitUntilServing(Map<LocalNode, Process> started) throws IOException, InterruptedException {
         List<GatewayPorts> all = listGatewayPorts();
         List<GatewayPorts> required = all.stream()
                 .filter(ports -> started.keySet().stream().anyMatch(node -> ports.equals(node.gatewayPorts())))
@@ -327,11 +350,23 @@ public final class LocalCluster {
         Instant deadline = Instant.now().plus(START_TIMEOUT);
         try (HttpClient client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            while (!(started.keySet().stream().allMatch(node -> getProcess(node).isListening())
-                    && required.stream().allMatch(ports -> isHealthy(client, ports))
-                    && all.stream().anyMatch(ports -> isHealthy(client, ports)))) {
+            Predicate<Health> hasReached = minimum -> started.keySet().stream()
+                            .allMatch(node -> getProcess(node).isListening())
+                    && required.stream()
+                            .allMatch(ports -> fetchHealth(client, ports).compareTo(minimum) >= 0)
+                    && all.stream().anyMatch(ports -> fetchHealth(client, ports).compareTo(minimum) >= 0);
+            while (!hasReached.test(Health.OUTDATED_STANDBY)) {
                 waitForStart(started, deadline);
             }
+            Instant importDeadline = Instant.now().plus(UPGRADE_IMPORT_TIMEOUT);
+            while (!hasReached.test(Health.SERVING)) {
+                if (Instant.now().isAfter(importDeadline)
+                        && all.stream().anyMatch(ports -> fetchHealth(client, ports) == Health.OUTDATED_STANDBY)) {
+                    return false;
+                }
+                waitForStart(started, deadline);
+            }
+            return true;
         }
     }
 
@@ -388,13 +423,14 @@ public final class LocalCluster {
         }
     }
 
-    private static boolean isHealthy(HttpClient client, GatewayPorts ports) {
+    private static Health fetchHealth(HttpClient client, GatewayPorts ports) {
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create("http://" + LocalNode.HOST + ":" + ports.http() + "/health"))
                 .timeout(Duration.ofSeconds(2))
                 .build();
-        return client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                .handle((response, failure) -> failure == null && response.statusCode() == 200)
+        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .thenApply(Health::parseResponse)
+                .exceptionally(_ -> Health.UNAVAILABLE)
                 .join();
     }
 }

@@ -134,7 +134,11 @@ final class TargetTable {
 
     /** The triggers guard no partition or other table behind a relation, and a ctid identifies a row only within one table. */
     private void checkOrdinaryTable() throws SQLException {
-        if (!queryRows(connection, "SELECT FROM pg_class WHERE oid = to_regclass(?) AND relkind <> 'r'", _ -> true, name)
+        if (!queryRows(
+                        connection,
+                        "SELECT FROM pg_class WHERE oid = to_regclass(?) AND relkind <> 'r'",
+                        _ -> true,
+                        name)
                 .isEmpty()) {
             throw ConnectorException.createPermanent(
                     "%s is partitioned or not a table, so the sink cannot keep other writers out; drop or rename it, and the sink creates an ordinary table",
