@@ -3,10 +3,13 @@ package dev.lockstep.connectors.kafka;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.Hosts;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -14,7 +17,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
 
 /** Kafka's clients connect to the hosts that the brokers advertise. {@code security_protocol = auto} omits TLS only if those are loopback hosts too. */
-public final class AdvertisedHosts {
+public final class AdvertisedHosts implements HostResolver {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(5);
 
     private final List<String> bootstrapServers;
@@ -54,12 +57,28 @@ public final class AdvertisedHosts {
     /** Throws if one of brokers would get plaintext that the user has not asked for. */
     public void checkBrokers(Collection<Node> brokers) {
         for (Node broker : brokers) {
-            String host = broker.host().contains(":") ? "[" + broker.host() + "]" : broker.host();
-            if (needsLoopback && !broker.isEmpty() && !Hosts.isLoopback(host)) {
+            if (!broker.isEmpty() && !isAllowed(broker.host())) {
                 throw ConnectorException.createPermanent(
                         "a broker is advertised at host=%s, which is no loopback address; set security_protocol = ssl, or plaintext to connect without TLS",
-                        host);
+                        broker.host());
             }
         }
+    }
+
+    /** A client treats a refused host as a broker that is down. The next attempt's {@link #checkCluster} names it. */
+    @Override
+    public InetAddress[] resolve(String host) throws UnknownHostException {
+        if (!isAllowed(host)) {
+            throw new UnknownHostException("host=%s is no loopback address".formatted(host));
+        }
+        return InetAddress.getAllByName(host);
+    }
+
+    boolean isRestricted() {
+        return needsLoopback;
+    }
+
+    private boolean isAllowed(String host) {
+        return !needsLoopback || Hosts.isLoopback(host.contains(":") ? "[" + host + "]" : host);
     }
 }

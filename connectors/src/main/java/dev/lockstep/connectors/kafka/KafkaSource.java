@@ -96,7 +96,7 @@ public final class KafkaSource implements Connector {
         Map<String, Object> settings = KafkaSettings.createClientSettings(context, bootstrapServers);
         AdvertisedHosts hosts = new AdvertisedHosts(context);
         hosts.checkCluster(settings);
-        try (Admin admin = Admin.create(settings);
+        try (Admin admin = KafkaClients.createAdmin(settings, hosts);
                 BrokerClient metadataClient = new BrokerClient(settings);
                 BrokerClient fetchClient = new BrokerClient(settings)) {
             TopicReader reader = new TopicReader(

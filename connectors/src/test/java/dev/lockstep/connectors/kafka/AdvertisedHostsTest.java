@@ -1,10 +1,20 @@
 package dev.lockstep.connectors.kafka;
 
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.testing.KnownBug;
+import dev.lockstep.connectors.runtime.ConnectorContext;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 final class AdvertisedHostsTest extends KafkaFixture {
@@ -44,7 +54,6 @@ final class AdvertisedHostsTest extends KafkaFixture {
 
     /** The broker joins after the first description of the cluster. */
     @Test
-    @KnownBug(id = "S930", failure = "the connections to the new broker")
     void connectsToNoOtherHostThatIsAdvertisedLater() throws Exception {
         try (FakeBroker bootstrap = new FakeBroker();
                 FakeBroker advertised = new FakeBroker()) {
@@ -60,6 +69,37 @@ final class AdvertisedHostsTest extends KafkaFixture {
             assertThat(advertised.getConnectionCount())
                     .as("the connections to the new broker")
                     .isZero();
+        }
+    }
+
+    /** Each client learns of the partition's leader from the bootstrap server. */
+    @Test
+    void connectsNoClientOfASinkToAnotherHost() throws Exception {
+        ConnectorContext context = new ConnectorContext(
+                CLUSTER.getAccess(),
+                requireNonNull(CLUSTER.getCatalog().findConnector(name)),
+                new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0));
+        AdvertisedHosts hosts = new AdvertisedHosts(context);
+        try (FakeBroker bootstrap = new FakeBroker();
+                FakeBroker advertised = new FakeBroker()) {
+            bootstrap.setAdvertisedHost(OTHER_HOST);
+            bootstrap.setState(new FakeBroker.State(List.of(advertised), 0, List.of()));
+            Map<String, Object> settings =
+                    KafkaSettings.createClientSettings(context, "127.0.0.1:" + bootstrap.getPort());
+            settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, false);
+            KafkaProducer<byte[], byte[]> producer = KafkaClients.createProducer(settings, hosts);
+            try (KafkaConsumer<byte[], byte[]> consumer = KafkaClients.createConsumer(settings, hosts)) {
+                var _ = producer.send(new ProducerRecord<>(FakeBroker.TOPIC, 0, null, new byte[1]));
+                assertThat(consumer.partitionsFor(FakeBroker.TOPIC)).hasSize(1);
+
+                assertThatThrownBy(() -> consumer.endOffsets(
+                                List.of(new TopicPartition(FakeBroker.TOPIC, 0)), Duration.ofSeconds(1)))
+                        .isInstanceOf(TimeoutException.class);
+            } finally {
+                producer.close(Duration.ZERO);
+            }
+
+            assertThat(advertised.getConnectionCount()).isZero();
         }
     }
 

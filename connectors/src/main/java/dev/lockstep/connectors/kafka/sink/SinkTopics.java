@@ -3,6 +3,8 @@ package dev.lockstep.connectors.kafka.sink;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import dev.lockstep.connectors.kafka.AdvertisedHosts;
+import dev.lockstep.connectors.kafka.KafkaClients;
 import dev.lockstep.connectors.kafka.KafkaFutures;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
@@ -24,7 +26,6 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and reads a sink's two topics while it connects. */
@@ -38,17 +39,16 @@ final class SinkTopics implements AutoCloseable {
     private final String dataTopic;
     private final TopicPartition progressPartition;
 
-    SinkTopics(Map<String, Object> clientSettings, String dataTopic) {
+    SinkTopics(Map<String, Object> clientSettings, AdvertisedHosts hosts, String dataTopic) {
         this.dataTopic = dataTopic;
         progressPartition = new TopicPartition(getProgressTopic(dataTopic), 0);
         Map<String, Object> settings = new HashMap<>(clientSettings);
         settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) POLL_TIMEOUT.toMillis());
-        consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        consumer = KafkaClients.createConsumer(settings, hosts);
         consumer.assign(List.of(progressPartition));
-        admin = Admin.create(clientSettings);
+        admin = KafkaClients.createAdmin(clientSettings, hosts);
     }
 
     static String getProgressTopic(String dataTopic) {

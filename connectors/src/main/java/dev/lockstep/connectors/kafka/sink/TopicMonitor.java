@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.lockstep.connectors.kafka.AdvertisedHosts;
+import dev.lockstep.connectors.kafka.KafkaClients;
 import dev.lockstep.connectors.kafka.KafkaFutures;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
@@ -31,7 +32,7 @@ public final class TopicMonitor implements AutoCloseable {
     private @Nullable KafkaFuture<Boolean> truncationRequest;
 
     public TopicMonitor(Map<String, Object> clientSettings, TopicDescription topic, AdvertisedHosts hosts) {
-        admin = Admin.create(clientSettings);
+        admin = KafkaClients.createAdmin(clientSettings, hosts);
         this.topic = topic;
         this.hosts = hosts;
     }

@@ -1,6 +1,7 @@
 package dev.lockstep.connectors.kafka.sink;
 
 import dev.lockstep.connectors.kafka.AdvertisedHosts;
+import dev.lockstep.connectors.kafka.KafkaClients;
 import dev.lockstep.connectors.kafka.KafkaFutures;
 import dev.lockstep.connectors.kafka.KafkaSettings;
 import dev.lockstep.connectors.runtime.ConnectorContext;
@@ -27,7 +28,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.network.Selectable;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,18 +79,20 @@ public final class TopicWriter implements SinkTarget {
                 Math.clamp(MAX_RECORD_BYTES / 2 / endOffsets.length, MIN_BATCH_BYTES, MAX_BATCH_BYTES));
         settings.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
         settings.put(ProducerConfig.SEND_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
-        producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-        monitor = new TopicMonitor(clientSettings, description, new AdvertisedHosts(context));
+        AdvertisedHosts hosts = new AdvertisedHosts(context);
+        producer = KafkaClients.createProducer(settings, hosts);
+        monitor = new TopicMonitor(clientSettings, description, hosts);
     }
 
     public static SinkTarget openTarget(ConnectorContext context, List<CatalogView> views) throws IOException {
         String topic = context.getOption("topic");
         Map<String, Object> settings =
                 KafkaSettings.createClientSettings(context, context.getOption("bootstrap_servers"));
-        new AdvertisedHosts(context).checkCluster(settings);
+        AdvertisedHosts hosts = new AdvertisedHosts(context);
+        hosts.checkCluster(settings);
         SinkOwnership ownership = new SinkOwnership(context, "delete the topic " + SinkTopics.getProgressTopic(topic));
         TopicWriter writer = null;
-        try (SinkTopics topics = new SinkTopics(settings, topic)) {
+        try (SinkTopics topics = new SinkTopics(settings, hosts, topic)) {
             TopicDescription description = topics.createTopics();
             // A sink that may not take the topic must not fence its owner.
             ownership.checkClaims(listClaims(topics.readRecentProgress(), topic));
