@@ -8,6 +8,6 @@
 
 **Fix.** `AdvertisedHosts` asks a bootstrap server for the brokers before any other client exists, and refuses a host that is not loopback. Each later description of a topic is checked too.
 
-**What remains (S930).** Kafka's clients have no hook for their connections. If such a broker joins while a connector runs, it can get metadata requests, and a sink's records for a few seconds once it leads a partition.
+**What remained** was [S930](S930-later-broker-gets-plaintext.md).
 
-**Test.** `AdvertisedHostsTest`, in which `connectsToNoOtherHostThatIsAdvertisedLater` is the expected failure.
+**Test.** `AdvertisedHostsTest`.

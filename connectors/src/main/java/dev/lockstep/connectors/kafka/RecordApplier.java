@@ -46,6 +46,8 @@ final class RecordApplier implements RecordHandler {
     /** By partition, the highest offset that had a rejection before this applier's first one there. */
     private final Map<Integer, Long> lastRejectedOffsets = new HashMap<>();
 
+    private @Nullable DebeziumWriter debeziumWriter;
+
     RecordApplier(ConnectorContext context, SourceWriter writer, SourceState state, RecordFormat format) {
         this.state = state;
         this.context = context;
@@ -78,6 +80,7 @@ final class RecordApplier implements RecordHandler {
     @Override
     public void endGap() {
         state.revealTables();
+        markIncomplete();
     }
 
     @Override
@@ -87,12 +90,19 @@ final class RecordApplier implements RecordHandler {
             throw stopAtRecord(cursor, error);
         }
         writer.rollBackTransaction();
+        markIncomplete();
         Drafts.insertRow(
                 rejectionDraft,
                 (long) context.getDefinition().id(),
                 (long) partition.partition(),
                 cursor.getReadOffset(),
                 context.redactSecrets(error) + fetchEarlierErrors(partition.partition(), cursor.getReadOffset()));
+    }
+
+    private void markIncomplete() {
+        if (debeziumWriter != null) {
+            debeziumWriter.markIncomplete();
+        }
     }
 
     private ConnectorException stopAtRecord(PartitionCursor cursor, @Nullable String error) {
@@ -131,6 +141,7 @@ final class RecordApplier implements RecordHandler {
     private ChangeReader createEventReader(
             RecordFormat format, CatalogTable table, RecordDecoder decoder, RowWriter rows) {
         DebeziumWriter changes = format.createDebeziumWriter(table, context.getOption("topic"), writer);
+        debeziumWriter = changes;
         RecordSnapshotCheck snapshotCheck =
                 new RecordSnapshotCheck(context.getCluster(), table.definition(), writer, state);
         boolean allowsCompaction = Boolean.parseBoolean(context.getOption("allow_compaction", "false"));

@@ -36,6 +36,9 @@ final class SnapshotTracker {
     /** 1 once a snapshot has begun with a gap, and so adds to earlier rows. */
     private static final String FOLLOWS_GAP_NAME = "snapshot follows gap";
 
+    /** 1 from a gap at incremental rows that may be newer than the stream, until the tables become available. */
+    private static final String EARLY_ROWS_NAME = "snapshot has early rows";
+
     /** The ordinal is stored. */
     private enum Stage {
         UNKNOWN,
@@ -89,6 +92,16 @@ final class SnapshotTracker {
         positions.putPosition(FOLLOWS_GAP_NAME, 1);
     }
 
+    /** Makes the incremental rows count like those of any other snapshot, which the stream has yet to catch up with. */
+    void markEarlyRows() {
+        positions.putPosition(EARLY_ROWS_NAME, 1);
+        positions.putPosition(COMPLETE_NAME, 0);
+    }
+
+    boolean acceptsEarlyRows() {
+        return positions.getPosition(EARLY_ROWS_NAME) == 1;
+    }
+
     boolean isComplete() {
         return positions.getPosition(COMPLETE_NAME) == 1;
     }
@@ -128,7 +141,7 @@ final class SnapshotTracker {
             case "last" -> Stage.ALL_ENDED;
             case "last_in_data_collection" -> Stage.TABLE_ENDED;
             // The only row of a table may be marked as the first.
-            case "first", "first_in_data_collection" -> Stage.UNKNOWN;
+            case "first", "first_in_data_collection", "incremental" -> Stage.UNKNOWN;
             default -> Stage.STARTED;
         };
         positions.raisePosition(STAGE_PREFIX + topic, stage.ordinal());
@@ -182,11 +195,12 @@ final class SnapshotTracker {
         if (offsets == null || needsConfirmation) {
             return;
         }
-        boolean hasEnded = hasStarted()
+        boolean hasEnded = hasStarted() || acceptsEarlyRows()
                 ? commitQueue.hasPassed(offsets) && tableQueues.stream().allMatch(queue -> queue.hasPassed(offsets))
                 : tableQueues.stream().allMatch(queue -> queue.hasChangeOrReached(offsets));
         if (hasEnded) {
             positions.putPosition(COMPLETE_NAME, 1L);
+            positions.putPosition(EARLY_ROWS_NAME, 0);
             isMarkedPartial = false;
             state.revealTables();
         }

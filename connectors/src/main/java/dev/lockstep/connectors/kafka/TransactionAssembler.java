@@ -20,6 +20,7 @@ import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.time.Duration;
@@ -61,6 +62,7 @@ final class TransactionAssembler implements RecordHandler {
     private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
 
     private static final Duration WARNING_DELAY = Duration.ofSeconds(10);
+    private static final List<String> SIGNAL_COLUMN_NAMES = List.of("id", "type", "data");
     private static final String PART_REASON = "a large transaction is being applied";
     private final ConnectorContext context;
     private final SourceWriter writer;
@@ -71,6 +73,7 @@ final class TransactionAssembler implements RecordHandler {
     private final SnapshotSuccession succession;
     private final AddedPartitions addedPartitions;
     private final TruncatedChunks truncatedChunks;
+    private final SignalWindows signalWindows;
     private final String transactionTopic;
     private final String topicPrefix;
     private final Map<String, DebeziumWriter> tablesByTopic = new HashMap<>();
@@ -116,6 +119,7 @@ final class TransactionAssembler implements RecordHandler {
                 limits.quietInterval());
         addedPartitions = new AddedPartitions(state, positions, appliedChanges, tableQueues);
         truncatedChunks = new TruncatedChunks(context.getCluster(), state, positions, appliedChanges);
+        signalWindows = new SignalWindows(positions, appliedChanges.getCommitLsn(), this::mayBeSignalTopic);
         succession = new SnapshotSuccession(
                 context.getCluster(),
                 !context.getOption("start_offsets").isEmpty(),
@@ -199,6 +203,7 @@ final class TransactionAssembler implements RecordHandler {
 
     @Override
     public void endGap() {
+        tablesByTopic.values().forEach(DebeziumWriter::markIncomplete);
         if (OpenTransaction.hasSavedPart(positions)) {
             state.hideTables(PART_REASON, true);
         } else {
@@ -300,6 +305,7 @@ final class TransactionAssembler implements RecordHandler {
             return null;
         }
         snapshot.addCommit(commit);
+        signalWindows.addCommit(appliedChanges.getCommitLsn(), commit, snapshot.acceptsEarlyRows());
         ResumedTransaction resumed =
                 restartMillis == 0 ? null : new ResumedTransaction(commit, restartMillis, endOffsetsFetcher.get());
         return new OpenTransaction(commit, resumed, tablesByTopic.keySet(), positions);
@@ -418,15 +424,26 @@ final class TransactionAssembler implements RecordHandler {
         }
     }
 
-    /** The row of an incremental snapshot waits for the first snapshot and the commits before it, like a change. */
+    /** The row of an incremental snapshot waits for the first snapshot and the commit of its transaction, like a change. */
     private boolean isRowDue(SnapshotRow row) {
         PartitionQueue commits = requireNonNull(commitQueue);
         if (!row.isIncremental()) {
             return !commits.awaitsFetch() && snapshot.isCurrentRow(row, commits);
         }
-        return transaction == null
-                ? hasStreamStarted() && row.previousCommitLsn() <= appliedChanges.getCommitLsn()
-                : row.previousCommitLsn() < transaction.getCommit().lsn();
+        if (transaction != null) {
+            return row.previousCommitLsn() < transaction.getCommit().lsn();
+        }
+        return row.previousCommitLsn() < appliedChanges.getCommitLsn()
+                || (snapshot.acceptsEarlyRows() && row.previousCommitLsn() == appliedChanges.getCommitLsn());
+    }
+
+    private boolean mayBeSignalTopic(String topic) {
+        DebeziumWriter target = tablesByTopic.get(topic);
+        return target == null
+                || target.getTable().columns().stream()
+                        .map(Column::name)
+                        .toList()
+                        .equals(SIGNAL_COLUMN_NAMES);
     }
 
     private boolean hasStreamStarted() {
@@ -459,8 +476,15 @@ final class TransactionAssembler implements RecordHandler {
 
     /** The changes of the row's key share its partition, so only a truncation, a repeated batch or an added partition can put it after a later change. */
     private void applySnapshotRow(PartitionQueue queue, SnapshotRow row) {
-        if (!row.isIncremental()) {
+        if (!row.isIncremental() || snapshot.acceptsEarlyRows()) {
             snapshot.addRow(queue.getTopic(), row);
+        } else if (signalWindows.checkEarlyRow(row)) {
+            throw positions.saveGap(
+                    state,
+                    queue.describeFirstRecord()
+                            + " is an incremental snapshot's row without a closing signal, as with read.only=true, so it may be newer than"
+                            + " the stream; wait until the snapshot has ended, and Debezium has streamed a later transaction",
+                    snapshot::markEarlyRows);
         }
         if (appliedChanges.isOutdated(queue, row)
                 || addedPartitions.checkLateRow(queue, row)
@@ -501,7 +525,7 @@ final class TransactionAssembler implements RecordHandler {
         for (PartitionQueue queue : queuesByCursor.values()) {
             if (queue.peekEvent() instanceof DebeziumEvent.Malformed(String error)) {
                 throw queue.createError(error);
-            } else if (queue.peekEvent() instanceof Change) {
+            } else if (queue.hasStreamedEvent()) {
                 warning =
                         "%s awaits its commit in topic \"%s\"".formatted(queue.describeFirstRecord(), transactionTopic);
             }

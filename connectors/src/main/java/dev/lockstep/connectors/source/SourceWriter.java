@@ -291,6 +291,11 @@ public final class SourceWriter implements PositionStore, AutoCloseable {
     /** Returns when all committed transactions are saved. */
     public void saveCommitted() {
         sendCommitted();
+        awaitSent();
+    }
+
+    /** Returns when the transactions that were sent are saved. */
+    public void awaitSent() {
         acknowledgments.awaitSegmentCount(0);
     }
 

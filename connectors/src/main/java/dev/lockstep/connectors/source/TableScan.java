@@ -6,6 +6,7 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
@@ -23,12 +24,26 @@ public final class TableScan {
 
     /** Starts a scan of some columns of the rows that satisfy a SQL predicate. */
     public TableScan(GatewayAccess cluster, TableDefinition table, String predicate, List<Integer> columns) {
+        this(cluster, table, Binder.bindRowFilter(CatalogTable.of(table), predicate), columns, null);
+    }
+
+    /** Starts a lookup of normalized primary keys, which returns those that exist. */
+    public TableScan(GatewayAccess cluster, TableDefinition table, Batch keys, ValuePool keyPool) {
+        this(cluster, table, Expressions.TRUE, table.primaryKey(), ReadRequest.encodeKeys(keys, false, keyPool));
+    }
+
+    private TableScan(
+            GatewayAccess cluster,
+            TableDefinition table,
+            Expression filter,
+            List<Integer> columns,
+            byte @Nullable [] keys) {
         Snapshot snapshot = GatewayAccess.awaitResult(cluster.gateway().acquireSnapshot(ReadOptions.STRICT));
-        Expression filter = Binder.bindRowFilter(CatalogTable.of(table), predicate);
         scan = cluster.gateway()
                 .openUncheckedScan(
                         snapshot,
-                        new ReadRequest(table.id(), snapshot.timestamp(), filter, columns, ReadRequest.START));
+                        new ReadRequest(
+                                table.id(), snapshot.timestamp(), filter, columns, ReadRequest.START, keys, false));
         rows = new Batch(columns.size());
     }
 

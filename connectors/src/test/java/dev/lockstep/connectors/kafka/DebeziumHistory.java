@@ -171,7 +171,7 @@ final class DebeziumHistory {
         consistentContents.add(listExpectedRows());
         for (int index = 0; index < count; index++) {
             if (variant == Variant.ADDED_PARTITION && index == count - 1) {
-                addRows(upstreamRows, commitLsn, lsn, true);
+                addChunk(upstreamRows);
                 addedPartitionIndex = Math.min(addedPartitionIndex, records.size());
             }
             Map<String, Integer> chunk = new TreeMap<>(upstreamRows);
@@ -180,7 +180,7 @@ final class DebeziumHistory {
                 chunk.keySet()
                         .removeIf(
                                 key -> upstreamRows.containsKey(key) || !truncatedTables.contains(key.substring(0, 1)));
-                addRows(chunk, commitLsn, lsn, true);
+                addChunk(chunk);
             }
             // A snapshot's rows can bring the unknown amounts before or after the following transactions.
             consistentContents.addAll(List.of(listExpectedRows(), listUpstreamRows()));
@@ -188,7 +188,7 @@ final class DebeziumHistory {
             boolean isRepairOmitted =
                     index == count - 1 && (variant == Variant.UNCHANGED_VALUES || variant == Variant.ADDED_PARTITION);
             if (!isRepairOmitted && random.nextBoolean()) {
-                addRows(upstreamRows, commitLsn, lsn, true);
+                addChunk(upstreamRows);
             }
         }
         if (variant == Variant.ADDED_PARTITION) {
@@ -206,6 +206,13 @@ final class DebeziumHistory {
 
     private void addSnapshot(Map<String, Integer> rows) {
         addRows(rows, commitLsn, lsn, false);
+    }
+
+    /** Debezium sends the chunk of an incremental snapshot within the transaction of its second signal. */
+    private void addChunk(Map<String, Integer> rows) {
+        addCommit(++timeMillis, Map.of("signals", 1));
+        addRows(rows, commitLsn, lsn, true);
+        addCommit(++timeMillis, Map.of("signals", 1));
     }
 
     private void addRows(Map<String, Integer> rows, long previousCommitLsn, long snapshotLsn, boolean isIncremental) {
@@ -280,6 +287,11 @@ final class DebeziumHistory {
                             .formatted(operation, transactionId, ++lsn, countsByTable.merge(table, 1, Integer::sum)),
                     "'ts_ms':%d,'lsn':%d,%s".formatted(commitMillis, lsn, formatSequence(commitLsn, lsn)));
         }
+        addCommit(commitMillis, countsByTable);
+        return truncatedTables;
+    }
+
+    private void addCommit(long commitMillis, Map<String, Integer> countsByTable) {
         commitLsn = ++lsn;
         addRecord(
                 TRANSACTION_PARTITION,
@@ -296,7 +308,6 @@ final class DebeziumHistory {
                                         .map(count -> "{'data_collection':'s.%s','event_count':%d}"
                                                 .formatted(count.getKey(), count.getValue()))
                                         .collect(Collectors.joining(","))));
-        return truncatedTables;
     }
 
     /** Returns the key of a row of table a that the added partition has moved. */

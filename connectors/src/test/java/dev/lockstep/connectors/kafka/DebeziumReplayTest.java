@@ -15,6 +15,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transaction n has one change of table a, at LSN 10 n, and commits at the next LSN. */
 @Timeout(300)
@@ -48,16 +50,18 @@ final class DebeziumReplayTest {
     /** A transaction's first change can have the LSN of the previous commit, and so has a row that follows it. */
     @Test
     void appliesAnIncrementalRowAfterAChangeAtThePreviousCommitsLsn() {
-        KafkaRecord change = createChange(2, "u", 0);
+        KafkaRecord change = createChange(3, "u", 0);
 
         assertThat(readRecords(List.of(
                         createChange(1, "u", 0),
                         createCommit(1, 1),
+                        createSignal(2),
                         new KafkaRecord(
-                                PARTITION, 1, change.key(), change.value().replace("20", "11")),
-                        createIncrementalRow(PARTITION, 11),
-                        createCommit(2, 1))))
-                .containsExactly("a|0|2", "a|1|5");
+                                PARTITION, 1, change.key(), change.value().replace("30", "21")),
+                        createCommit(3, 1),
+                        createIncrementalRow(PARTITION, 31),
+                        createSignal(4))))
+                .containsExactly("a|0|3", "a|1|5");
     }
 
     @Test
@@ -75,16 +79,19 @@ final class DebeziumReplayTest {
         try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
             source.addPartition();
             source.addRecords(List.of(
-                    moveRecord(createChange(2, "u", 0), DebeziumHistory.ADDED_PARTITION, id), createCommit(2, 1)));
+                    createSignal(2),
+                    createSignal(3),
+                    moveRecord(createChange(4, "u", 0), DebeziumHistory.ADDED_PARTITION, id),
+                    createCommit(4, 1)));
             source.fetchAllRecords();
-            source.addRecords(List.of(moveRecord(createIncrementalRow(PARTITION, 11), PARTITION, id)));
+            source.addRecords(List.of(moveRecord(createIncrementalRow(PARTITION, 21), PARTITION, id)));
 
             assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has got more partitions");
 
             source.execute("ALTER SOURCE $s ACCEPT GAP");
             source.startAttempt();
             source.fetchAllRecords();
-            assertThat(source.queryRows()).containsExactly("a|0|1", "a|%d|2".formatted(id));
+            assertThat(source.queryRows()).containsExactly("a|0|1", "a|%d|4".formatted(id));
         }
     }
 
@@ -96,21 +103,22 @@ final class DebeziumReplayTest {
         try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
             source.addPartition();
             source.addRecords(List.of(
-                    moveRecord(createChange(2, "u", 0), new TopicPartition("p.s.a", 1), changedId),
-                    createCommit(2, 1)));
+                    createSignal(2),
+                    createSignal(3),
+                    moveRecord(createChange(4, "u", 0), new TopicPartition("p.s.a", 1), changedId),
+                    createCommit(4, 1)));
             source.fetchAllRecords();
-            source.addRecords(List.of(moveRecord(createIncrementalRow(PARTITION, 11), PARTITION, rowId)));
+            source.addRecords(List.of(moveRecord(createIncrementalRow(PARTITION, 21), PARTITION, rowId)));
 
             source.fetchAllRecords();
 
             assertThat(source.queryRows())
-                    .containsExactlyInAnyOrder("a|0|1", "a|%d|5".formatted(rowId), "a|%d|2".formatted(changedId));
+                    .containsExactlyInAnyOrder("a|0|1", "a|%d|5".formatted(rowId), "a|%d|4".formatted(changedId));
         }
     }
 
     /** The row has the amount of a transaction that Debezium has yet to stream. */
     @Test
-    @KnownBug(id = "W991", failure = "the rows before the transaction")
     void showsNoIncrementalRowThatIsNewerThanTheStream() {
         List<String> rows = readRecords(List.of(
                 createChange(1, "u", 0),
@@ -122,11 +130,75 @@ final class DebeziumReplayTest {
                 .doesNotContain("a|0|5");
     }
 
+    /** The transaction around the chunk is the snapshot's request, an empty one, or one of the source's tables. */
+    @ParameterizedTest
+    @ValueSource(strings = {"request", "empty", "change"})
+    void hidesTheTablesUntilTheStreamHasReachedAChunkWithoutSignals(String transactionKind) {
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(List.of(createIncrementalRow(PARTITION, 11)));
+            source.addRecords(
+                    switch (transactionKind) {
+                        case "request" -> List.of(createSignal(2));
+                        case "empty" -> List.of(createCommit(2, 0));
+                        default -> List.of(createChange(2, "u", 0), createCommit(2, 1));
+                    });
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("read.only=true");
+
+            source.addRecords(
+                    List.of(createIncrementalRow(PARTITION, 21), createChange(3, "u", 0), createCommit(3, 1)));
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
+            source.fetchRecords(DebeziumHistory.TRANSACTION_PARTITION, Integer.MAX_VALUE);
+            source.partitions.forEach(partition -> source.fetchRecords(partition, 2));
+            assertThat(source.queryRows()).isNull();
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).containsExactly("a|0|3", "a|1|5");
+            source.addRecords(List.of(createIncrementalRow(PARTITION, 31), createSignal(4)));
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("read.only=true");
+        }
+    }
+
+    /** Debezium has restarted within the second chunk, and passes its signal. */
+    @Test
+    void appliesAChunkWhoseSignalARestartHasOmitted() {
+        assertThat(readRecords(List.of(
+                        createChange(1, "u", 0),
+                        createCommit(1, 1),
+                        createSignal(2),
+                        createIncrementalRow(PARTITION, 21),
+                        createSignal(3),
+                        createSignal(4),
+                        moveRecord(createIncrementalRow(PARTITION, 41), PARTITION, 2),
+                        createCommit(5, 0))))
+                .containsExactly("a|0|1", "a|1|5", "a|2|5");
+    }
+
+    /** Transactions 2 and 3 each change one row of a table that the source omits, as the signals of a chunk do. */
+    @Test
+    @KnownBug(id = "W991", failure = "the rows before the transaction")
+    void showsNoEarlyRowBetweenSingleChangesOfAnOmittedTable() {
+        List<String> rows = readRecords(List.of(
+                createChange(1, "u", 0),
+                createCommit(1, 1),
+                createSignal(2),
+                moveRecord(createIncrementalRow(PARTITION, 21), PARTITION, 0),
+                createSignal(3)));
+
+        assertThat(requireNonNullElse(rows, List.<String>of()))
+                .as("the rows before the transaction")
+                .doesNotContain("a|0|5");
+    }
+
     @Test
     void omitsAChunkThatFollowsATruncationButNotTheNextSnapshot() {
         try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
-            source.addRecords(
-                    List.of(createChange(2, "t", 0), createCommit(2, 1), createIncrementalRow(PARTITION, 21)));
+            source.addRecords(List.of(
+                    createSignal(2),
+                    createChange(3, "t", 0),
+                    createCommit(3, 1),
+                    createIncrementalRow(PARTITION, 31),
+                    createSignal(4)));
 
             assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("its chunk is omitted");
 
@@ -134,10 +206,14 @@ final class DebeziumReplayTest {
             source.startAttempt();
             source.fetchAllRecords();
             assertThat(source.queryRows()).isEmpty();
-            source.addRecords(
-                    List.of(createChange(3, "u", 0), createCommit(3, 1), createIncrementalRow(PARTITION, 31)));
+            source.addRecords(List.of(
+                    createChange(5, "u", 0),
+                    createCommit(5, 1),
+                    createSignal(6),
+                    createIncrementalRow(PARTITION, 61),
+                    createSignal(7)));
             source.fetchAllRecords();
-            assertThat(source.queryRows()).containsExactly("a|0|3", "a|1|5");
+            assertThat(source.queryRows()).containsExactly("a|0|5", "a|1|5");
         }
     }
 
@@ -226,6 +302,12 @@ final class DebeziumReplayTest {
                 {"op":"%1$s","after":{"id":0,"amount":%2$d},"transaction":{"id":"%2$d:%2$d0","data_collection_order":1},
                  "source":{"connector":"postgresql","schema":"s","table":"a","lsn":%2$d0,"sequence":"[\\"%3$d1\\",\\"%2$d0\\"]"}}""".formatted(
                                 operation, transactionId, transactionId - 1));
+    }
+
+    /** Returns the END record of a transaction that changes one row of the signal table. */
+    private static KafkaRecord createSignal(int transactionId) {
+        KafkaRecord commit = createCommit(transactionId, 1);
+        return new KafkaRecord(commit.partition(), 1, null, commit.value().replace("s.a", "s.signals"));
     }
 
     private static KafkaRecord createCommit(int transactionId, int changeCount) {

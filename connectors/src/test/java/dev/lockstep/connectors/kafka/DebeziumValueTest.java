@@ -182,7 +182,7 @@ final class DebeziumValueTest {
     @Test
     void storesAnErrorForTheUnchangedValueOfAnAbsentRow() {
         List<String> events = new ArrayList<>(List.of(
-                "{'op':'r','after':{'id':2,'amount':1,'body':'old'}}",
+                "{'op':'r','after':{'id':2,'amount':1,'body':'old'},'source':{'snapshot':'incremental'}}",
                 "{'op':'u','after':{'id':2,'amount':2,'body':'%s'}}".formatted(PLACEHOLDER),
                 "{'op':'u','after':{'id':1,'amount':3,'body':'%s'}}".formatted(PLACEHOLDER)));
         createSource(
@@ -242,13 +242,68 @@ final class DebeziumValueTest {
         waitForRows("1|north", "2|null");
     }
 
-    /** The upstream has changed the key 1 to 2, and its replica identity is an index on body. */
+    /** The replica identity is an index on body. The upstream changes the key 1 to 2, or deletes the row. */
+    @ParameterizedTest
+    @ValueSource(strings = {"{'op':'u','after':{'id':2,'body':''}}", "{'op':'d','before':{'id':0,'body':''}}"})
+    void stopsAtAChangeOfAKeyThatACompleteTableLacks(String event) {
+        String row = "{'op':'r','after':{'id':1,'body':''}}";
+        createSource("(id int PRIMARY KEY, body text)", row);
+        waitForRows("1|");
+
+        setEvents(row, event, "{'op':'c','after':{'id':3,'body':'c'}}");
+
+        waitForError("USING INDEX");
+        waitForRows("1|");
+    }
+
+    /** The update of key 9 precedes the snapshot, and that of key 2 is repeated after its delete. */
+    @ParameterizedTest
+    @ValueSource(strings = {"int", "numeric(9,2)", "numeric(30,2)", "varchar(3)"})
+    void appliesOrdinaryUpdatesOfACompleteTable(String keyType) {
+        String update = "{'op':'u','after':{'id':'%d','region':'o/n'},'source':{'ts_ms':%d}}";
+        List<String> events = new ArrayList<>(List.of(
+                "{'op':'r','after':{'id':'1','region':'o/n'},'ts_ms':10}",
+                update.formatted(9, 5),
+                "{'op':'c','after':{'id':'2','region':'o/n'}}",
+                update.formatted(2, 20)));
+        createSource(
+                "(id %s, region text, PRIMARY KEY (region, id))".formatted(keyType), events.toArray(String[]::new));
+        waitUntil(() -> assertThat(CLUSTER.queryRows("TABLE " + name)).hasSize(3));
+
+        events.addAll(List.of(
+                update.formatted(1, 30),
+                update.formatted(2, 30),
+                "{'op':'d','before':{'id':'2','region':'o/n'},'source':{'ts_ms':40}}",
+                update.formatted(2, 30),
+                "{'op':'c','after':{'id':'3','region':'o/n'}}"));
+        setEvents(events.toArray(String[]::new));
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows("TABLE " + name))
+                .as(this::fetchLastError)
+                .hasSize(4));
+    }
+
+    @Test
+    void appliesTheUpdateOfARejectedRow() {
+        createSource(
+                "(id int PRIMARY KEY, amount int)",
+                "{'op':'r','after':{'id':1,'amount':1}}",
+                "{'op':'c','after':{'id':2,'amount':'x'}}",
+                "{'op':'u','after':{'id':2,'amount':2}}");
+        waitForError("offset=1");
+
+        CLUSTER.execute("ALTER SOURCE %s SET (on_error = reject)".formatted(name));
+
+        waitForRows("1|1", "2|2");
+    }
+
+    /** The upstream table was empty at the snapshot. It has changed the key 1 to 2, and its replica identity is an index on body. */
     @Test
     @KnownBug(id = "W868", failure = "the rows after the update")
     void neverKeepsTheOldKeyOfAnUpdateUnderAnIdentityIndex() {
         createSource(
                 "(id int PRIMARY KEY, body text)",
-                "{'op':'r','after':{'id':1,'body':'a'}}",
+                "{'op':'c','after':{'id':1,'body':'a'}}",
                 "{'op':'u','after':{'id':2,'body':'a'}}",
                 "junk");
 

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param createdMicros when Debezium created the event, or 0 if it is unknown
  * @param streamPosition orders a change with the rows of snapshots, also after a replay. For PostgreSQL it is the LSN of the previous
  *     commit. Otherwise it is the time of a change's commit, or of a row's event.
+ * @param timeMillis the time of a change's commit, or of a row's event
+ * @param isInitialRow whether it is a row of a snapshot that is not incremental
  */
 public record DebeziumChange(
         Operation operation,
@@ -31,7 +33,9 @@ public record DebeziumChange(
         byte @Nullable [] recordKey,
         long transactionId,
         long createdMicros,
-        long streamPosition) {
+        long streamPosition,
+        long timeMillis,
+        boolean isInitialRow) {
     /** Stands for a large value that an update has not changed. */
     static final String PLACEHOLDER = "__debezium_unavailable_value";
     /** The placeholder in columns of text and of bytes in any encoding, and as JSON in arrays of those, of integers, dates and UUIDs, and in an hstore. */
@@ -59,21 +63,22 @@ public record DebeziumChange(
                 throw RecordDecoder.createError(
                         "a Debezium event needs \"op\" with c, r, u, d or t, but has op=%.100s", event.get("op"));
         };
+        JsonNode source = event.path("source");
+        long timeMillis =
+                (operation == Operation.READ ? event : source).path("ts_ms").asLong();
         return new DebeziumChange(
                 operation,
                 event.path("before"),
                 event.path("after"),
                 recordKey,
-                event.path("source").path("txId").asLong(),
+                source.path("txId").asLong(),
                 event.path("ts_us").asLong(),
-                parseStreamPosition(event, operation));
+                source.path("connector").asText().equals("postgresql") ? parsePreviousCommitLsn(source) : timeMillis,
+                timeMillis,
+                operation == Operation.READ && !source.path("snapshot").asText().equals("incremental"));
     }
 
-    private static long parseStreamPosition(JsonNode event, Operation operation) {
-        JsonNode source = event.path("source");
-        if (!source.path("connector").asText().equals("postgresql")) {
-            return (operation == Operation.READ ? event : source).path("ts_ms").asLong();
-        }
+    private static long parsePreviousCommitLsn(JsonNode source) {
         Matcher matcher = PREVIOUS_COMMIT_LSN.matcher(source.path("sequence").asText());
         return matcher.lookingAt() ? Long.parseLong(matcher.group(1)) : 0;
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.connectors.kafka.format.DebeziumChange.Operation;
-import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.PositionStore;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -13,7 +12,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +25,7 @@ public final class DebeziumWriter {
     private final RecordDecoder keyDecoder;
     private final SnapshotColumns snapshotColumns;
     private final @Nullable ReplicaIdentityCheck identityCheck;
+    private final ExistingKeyCheck keyCheck;
 
     DebeziumWriter(
             CatalogTable table,
@@ -35,7 +34,9 @@ public final class DebeziumWriter {
             RecordDecoder keyDecoder,
             PositionStore positions,
             List<String> localColumnNames,
-            boolean isIdentityConfirmed) {
+            boolean isIdentityConfirmed,
+            ExistingKeyCheck keyCheck) {
+        this.keyCheck = keyCheck;
         this.table = table.definition();
         this.rows = rows;
         this.keyDecoder = keyDecoder;
@@ -51,16 +52,12 @@ public final class DebeziumWriter {
 
     /** Returns a SQL predicate that selects the row with the key of change's new row. */
     public String formatKeyPredicate(DebeziumChange change) {
-        StringJoiner predicate = new StringJoiner(" AND ").setEmptyValue("true");
-        for (Map.Entry<String, JsonNode> field : change.newRow().properties()) {
-            Integer column = rows.findColumnIndex(field.getKey());
-            if (column != null && table.primaryKey().contains(column)) {
-                predicate.add(SqlText.quoteIdentifier(
-                                table.columns().get(column).name()) + " = "
-                        + SqlText.quoteLiteral(RowWriter.formatValue(rows.convertValue(column, field.getValue()))));
-            }
-        }
-        return predicate.toString();
+        return rows.formatKeyPredicate(rows.listKeyTexts(change.newRow()));
+    }
+
+    /** Notes, in the open transaction, that the table may lack upstream rows from now on. */
+    public void markIncomplete() {
+        keyCheck.endCheck();
     }
 
     public void deleteAllRows() {
@@ -90,7 +87,9 @@ public final class DebeziumWriter {
                         null,
                         change.transactionId(),
                         change.createdMicros(),
-                        change.streamPosition()));
+                        change.streamPosition(),
+                        change.timeMillis(),
+                        false));
             }
             return;
         }
@@ -101,6 +100,9 @@ public final class DebeziumWriter {
             case TRUNCATE -> rows.deleteAllRows();
             case DELETE -> rows.deleteRow(change.oldRow());
             case READ, INSERT, UPDATE -> writeNewRow(change);
+        }
+        if (!keyCheck.hasEnded()) {
+            keyCheck.addChange(change, identityCheck != null && identityCheck.mayLackOldKey(change));
         }
     }
 

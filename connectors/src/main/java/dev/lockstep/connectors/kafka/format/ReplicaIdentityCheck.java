@@ -65,6 +65,13 @@ final class ReplicaIdentityCheck {
         }
     }
 
+    /** Returns whether the upstream row may have had another key than the one that change names. */
+    boolean mayLackOldKey(DebeziumChange change) {
+        return change.operation() == Operation.UPDATE
+                ? !change.oldRow().isObject()
+                : change.operation() == Operation.DELETE && !change.newRow().isObject() && mayLackKey(change);
+    }
+
     private void checkUpdatedValue(String fieldName, JsonNode value) {
         if (rows.findColumnIndex(fieldName) == null) {
             return;

@@ -9,14 +9,19 @@ import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.json.JsonTable;
 import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.CatalogTable;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +62,32 @@ public final class RowWriter {
             }
         }
         return key;
+    }
+
+    /** Returns the SQL texts of row's key fields that are not NULL, in the order of the primary key. */
+    public List<String> listKeyTexts(JsonNode row) {
+        String[] texts = new String[table.primaryKey().size()];
+        for (Map.Entry<String, JsonNode> field : row.properties()) {
+            Integer column = columns.findColumnIndex(field.getKey());
+            if (column != null
+                    && table.primaryKey().contains(column)
+                    && !field.getValue().isNull()) {
+                texts[table.primaryKey().indexOf(column)] = formatValue(convertValue(column, field.getValue()));
+            }
+        }
+        return Arrays.stream(texts).filter(Objects::nonNull).toList();
+    }
+
+    /** Returns a SQL predicate that selects the row with a result of {@link #listKeyTexts}. */
+    String formatKeyPredicate(List<String> keyTexts) {
+        StringJoiner predicate = new StringJoiner(" AND ").setEmptyValue("true");
+        for (int index = 0;
+                index < keyTexts.size() && keyTexts.size() == table.primaryKey().size();
+                index++) {
+            String name = table.columns().get(table.primaryKey().get(index)).name();
+            predicate.add(SqlText.quoteIdentifier(name) + " = " + SqlText.quoteLiteral(keyTexts.get(index)));
+        }
+        return predicate.toString();
     }
 
     /** Inserts row, in place of any row with its primary key. */
@@ -152,7 +183,7 @@ public final class RowWriter {
         return valueCount;
     }
 
-    JsonNode convertValue(int column, JsonNode decoded) {
+    private JsonNode convertValue(int column, JsonNode decoded) {
         return switch (table.columns().get(column).type().kind()) {
             // Avro promotes a float to the double of the same value, which the float's shortest text does not denote.
             case DOUBLE -> decoded.isFloat() ? DoubleNode.valueOf(decoded.doubleValue()) : decoded;
@@ -163,7 +194,7 @@ public final class RowWriter {
     }
 
     /** An object or array becomes its JSON text. */
-    static String formatValue(JsonNode value) {
+    private static String formatValue(JsonNode value) {
         return value.isContainerNode() ? value.toString() : value.asText();
     }
 
