@@ -12,7 +12,6 @@ and is then omitted. Nothing says whether that partition's later changes include
 
 **A wrong guess.** One gap for each number of partitions would have omitted rows silently for good under another partitioner. A gap covers only the rows before it.
 
-**What remains (W932).** With `atomicity = record`, no order is kept among partitions, so a key's events on both sides of the addition can apply in either order. Reading the old partitions first would miss the keys
-that move among them, and producers switch up to `metadata.max.age.ms` after the source has seen the addition.
+**What remained** was [W932](W932-moved-key-keeps-older-row.md).
 
-**Test.** `DebeziumReplayTest.reportsADelayedRowWhoseKeyHasMovedToAnAddedPartition`, and the generated logs of `TransactionAssemblerTest`. `RecordGapTest.ordersTheEventsOfAKeyThatMovesToAnAddedPartition` is the expected failure.
+**Test.** `DebeziumReplayTest.reportsADelayedRowWhoseKeyHasMovedToAnAddedPartition`, and the generated logs of `TransactionAssemblerTest`.

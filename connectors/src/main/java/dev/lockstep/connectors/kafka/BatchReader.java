@@ -1,7 +1,10 @@
 package dev.lockstep.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
 import dev.lockstep.connectors.runtime.ConnectorException;
@@ -9,6 +12,8 @@ import dev.lockstep.core.Hashing;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +28,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -48,6 +55,19 @@ final class BatchReader {
 
     /** Throws if the fetch has failed or shows a gap. */
     void applyFetch(PartitionCursor cursor, FetchResponseData.PartitionData data) {
+        FetchedBatches batches = openFetch(cursor, data, false);
+        long decompressedBytes = 0;
+        while (batches.hasNextBatch() && decompressedBytes <= MAX_DECOMPRESSED_BYTES) {
+            decompressedBytes += batches.applyNextBatch();
+            if (!handler.hasCapacity(cursor)) {
+                break;
+            }
+        }
+        cursor.commitSkip();
+    }
+
+    /** Throws if the fetch has failed or shows a gap. The batches of a merge are copied, so that they do not retain the whole response. */
+    FetchedBatches openFetch(PartitionCursor cursor, FetchResponseData.PartitionData data, boolean isMerged) {
         Errors error = Errors.forCode(data.errorCode());
         if (error.exception() instanceof InvalidMetadataException || error == Errors.UNKNOWN_LEADER_EPOCH) {
             throw new LeaderChangeException(null);
@@ -61,17 +81,62 @@ final class BatchReader {
             throw cursor.createTruncationError();
         }
         cursor.recordFetch(data.logStartOffset(), data.lastStableOffset());
-        applyBatches(cursor, data);
+        Records records = FetchResponse.recordsOrFail(data);
+        return new FetchedBatches(
+                cursor,
+                isMerged && records instanceof MemoryRecords bytes
+                        ? MemoryRecords.readableRecords(ByteBuffer.wrap(Utils.toArray(bytes.buffer())))
+                        : records,
+                requireNonNullElse(data.abortedTransactions(), List.of()));
     }
 
-    private void applyBatches(PartitionCursor cursor, FetchResponseData.PartitionData data) {
-        Queue<AbortedTransaction> abortedTransactions =
+    /** The batches of one fetch of a partition that have yet to be applied. */
+    final class FetchedBatches {
+        private final PartitionCursor cursor;
+        private final PeekingIterator<RecordBatch> batches;
+        private final int sizeBytes;
+        private final Queue<AbortedTransaction> abortedTransactions =
                 new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
-        abortedTransactions.addAll(requireNonNullElse(data.abortedTransactions(), List.of()));
-        Set<Long> abortedProducerIds = new HashSet<>();
-        long decompressedBytes = 0;
-        for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+        private final Set<Long> abortedProducerIds = new HashSet<>();
+        private int appliedBytes;
+
+        private FetchedBatches(PartitionCursor cursor, Records records, List<AbortedTransaction> aborted) {
+            this.cursor = cursor;
+            batches = Iterators.<RecordBatch>peekingIterator(records.batches().iterator());
+            sizeBytes = records.sizeInBytes();
+            abortedTransactions.addAll(aborted);
+        }
+
+        int getSizeBytes() {
+            return sizeBytes;
+        }
+
+        boolean isHalfApplied() {
+            return appliedBytes > sizeBytes / 2;
+        }
+
+        boolean hasNextBatch() {
+            return batches.hasNext();
+        }
+
+        /** Returns the offset after the next batch. */
+        long getNextEndOffset() {
+            return requireNonNull(batches.peek()).nextOffset();
+        }
+
+        /** Returns the timestamp of the next batch's first record, or of its last if compaction has replaced that by a later time. */
+        long getNextTimeMillis() {
+            RecordBatch batch = requireNonNull(batches.peek());
+            return batch instanceof DefaultRecordBatch created && batch.timestampType() == TimestampType.CREATE_TIME
+                    ? Math.min(created.baseTimestamp(), batch.maxTimestamp())
+                    : batch.maxTimestamp();
+        }
+
+        /** Returns the decompressed size. It stops within the batch once the handler has no capacity. */
+        long applyNextBatch() {
+            RecordBatch batch = requireNonNull(batches.next());
             batch.ensureValid();
+            appliedBytes += batch.sizeInBytes();
             while (!abortedTransactions.isEmpty()
                     && abortedTransactions.element().firstOffset() <= batch.lastOffset()) {
                 abortedProducerIds.add(abortedTransactions.remove().producerId());
@@ -79,21 +144,18 @@ final class BatchReader {
             cursor.passDeletedOffsets(batch.baseOffset());
             if (batch.isControlBatch()) {
                 abortedProducerIds.remove(batch.producerId());
+            }
+            if (batch.isControlBatch()
+                    || (batch.isTransactional() && abortedProducerIds.contains(batch.producerId()))) {
                 passUnreadableBatch(cursor, batch);
-            } else if (batch.isTransactional() && abortedProducerIds.contains(batch.producerId())) {
-                passUnreadableBatch(cursor, batch);
-            } else {
-                decompressedBytes += applyRecords(cursor, batch);
-                if (!handler.hasCapacity(cursor)) {
-                    break;
-                }
+                return 0;
+            }
+            long decompressedBytes = applyRecords(cursor, batch);
+            if (handler.hasCapacity(cursor)) {
                 cursor.passDeletedOffsets(batch.nextOffset());
             }
-            if (decompressedBytes > MAX_DECOMPRESSED_BYTES) {
-                break;
-            }
+            return decompressedBytes;
         }
-        cursor.commitSkip();
     }
 
     private static void passUnreadableBatch(PartitionCursor cursor, RecordBatch batch) {
@@ -160,10 +222,15 @@ final class BatchReader {
     private void applyRecord(PartitionCursor cursor, RecordBatch batch, Record record) {
         byte[] value = record.hasValue() ? Utils.toArray(record.value()) : null;
         long fingerprint = computeFingerprint(batch, record.timestamp(), requireNonNullElse(value, new byte[0]));
-        cursor.readRecord(
-                record.offset(),
-                fingerprint,
-                () -> handler.addRecord(cursor, record.timestamp(), Utils.toNullableArray(record.key()), value));
+        SourceRecord content = new SourceRecord(
+                record.timestamp(),
+                Utils.toNullableArray(record.key()),
+                value,
+                Arrays.stream(record.headers()).anyMatch(header -> header.key().equals(SourceRecord.OLD_KEY_HEADER)));
+        if (handler.needsTimeOrder() && record.offset() < cursor.getNextOffset()) {
+            handler.addAppliedRecord(cursor, content);
+        }
+        cursor.readRecord(record.offset(), fingerprint, () -> handler.addRecord(cursor, content));
     }
 
     private void rejectRecord(PartitionCursor cursor, RecordBatch batch, long offset, String error) {

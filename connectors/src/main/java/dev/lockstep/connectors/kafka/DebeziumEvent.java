@@ -108,9 +108,9 @@ sealed interface DebeziumEvent {
     }
 
     /** Parses a record of a table's topic. */
-    static DebeziumEvent parseChange(
-            JsonNode value, byte @Nullable [] key, String topicPrefix, String topic, long recordMillis) {
-        DebeziumChange change = DebeziumChange.parseEvent(value, key);
+    static DebeziumEvent parseChange(JsonNode value, SourceRecord record, String topicPrefix, String topic) {
+        long recordMillis = record.timeMillis();
+        DebeziumChange change = DebeziumChange.parseEvent(value, record.key(), record.hasOldKey());
         JsonNode source = value.path("source");
         if (!source.path("connector").asText().equals("postgresql")) {
             throw RecordDecoder.createError(

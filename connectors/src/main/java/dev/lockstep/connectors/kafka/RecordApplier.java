@@ -1,16 +1,11 @@
 package dev.lockstep.connectors.kafka;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.NullNode;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.json.JsonTransactionReader;
 import dev.lockstep.change.json.TargetTable;
-import dev.lockstep.connectors.kafka.format.DebeziumChange;
-import dev.lockstep.connectors.kafka.format.DebeziumWriter;
 import dev.lockstep.connectors.kafka.format.MissingConfirmationException;
 import dev.lockstep.connectors.kafka.format.RecordDecoder;
 import dev.lockstep.connectors.kafka.format.RecordFormat;
-import dev.lockstep.connectors.kafka.format.RowWriter;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.Drafts;
@@ -22,9 +17,11 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -32,21 +29,19 @@ import org.jspecify.annotations.Nullable;
 final class RecordApplier implements RecordHandler {
     /** Adds a record's changes to the open transaction, or throws a LockstepException. */
     private interface ChangeReader {
-        void addChanges(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value)
-                throws IOException;
+        void addChanges(PartitionCursor cursor, SourceRecord record) throws IOException;
     }
 
     private final SourceState state;
     private final ConnectorContext context;
     private final SourceWriter writer;
+    private final @Nullable RowRecordReader rowReader;
     private final ChangeReader reader;
     private final ChangeDraft rejectionDraft;
     private final Map<String, TargetTable> tablesByName = new HashMap<>();
 
     /** By partition, the highest offset that had a rejection before this applier's first one there. */
     private final Map<Integer, Long> lastRejectedOffsets = new HashMap<>();
-
-    private @Nullable DebeziumWriter debeziumWriter;
 
     RecordApplier(ConnectorContext context, SourceWriter writer, SourceState state, RecordFormat format) {
         this.state = state;
@@ -55,16 +50,37 @@ final class RecordApplier implements RecordHandler {
         for (CatalogTable table : context.getRelations(CatalogTable.class)) {
             tablesByName.put(table.name(), new TargetTable(table.definition(), table.defaults()));
         }
-        reader = context.getOption("format", "lockstep").equals("lockstep")
-                ? createTransactionReader()
-                : createRowReader(format);
+        rowReader = context.getOption("format", "lockstep").equals("lockstep")
+                ? null
+                : new RowRecordReader(context, writer, state, format);
+        reader = rowReader == null ? createTransactionReader() : rowReader::addChanges;
         rejectionDraft = context.getCluster().createDraft(ConnectorTable.REJECTED_RECORDS, writer.getBuilder());
     }
 
     @Override
-    public void addRecord(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value) {
+    public void startReading(
+            Collection<PartitionCursor> cursors, Supplier<Map<TopicPartition, Long>> endOffsetsFetcher) {
+        if (rowReader != null) {
+            rowReader.setPartitionCount(cursors.size());
+        }
+    }
+
+    @Override
+    public boolean needsTimeOrder() {
+        return rowReader != null && rowReader.needsTimeOrder();
+    }
+
+    @Override
+    public void addAppliedRecord(PartitionCursor cursor, SourceRecord record) {
+        if (rowReader != null) {
+            rowReader.addAppliedRecord(cursor, record);
+        }
+    }
+
+    @Override
+    public void addRecord(PartitionCursor cursor, SourceRecord record) {
         try {
-            reader.addChanges(cursor, recordMillis, key, value);
+            reader.addChanges(cursor, record);
         } catch (LockstepException | IOException failure) {
             rejectRecord(cursor, String.valueOf(failure.getMessage()));
         } catch (MissingConfirmationException failure) {
@@ -100,8 +116,8 @@ final class RecordApplier implements RecordHandler {
     }
 
     private void markIncomplete() {
-        if (debeziumWriter != null) {
-            debeziumWriter.markIncomplete();
+        if (rowReader != null) {
+            rowReader.markIncomplete();
         }
     }
 
@@ -114,55 +130,11 @@ final class RecordApplier implements RecordHandler {
     private ChangeReader createTransactionReader() {
         JsonTransactionReader transactions =
                 new JsonTransactionReader(writer.getBuilder(), this::resolveTable, writer::sendIfFull);
-        return (_, _, _, value) -> {
+        return (_, record) -> {
+            byte[] value = record.value();
             if (value == null || !transactions.readTransaction(new ByteArrayInputStream(value))) {
                 throw RecordDecoder.createError("the record has no value");
             }
-        };
-    }
-
-    private ChangeReader createRowReader(RecordFormat format) {
-        RecordDecoder decoder = format.createDecoder();
-        CatalogTable table = context.getRelations(CatalogTable.class).getFirst();
-        RowWriter rows = format.createRowWriter(table, writer);
-        if (context.getOption("envelope").equals("debezium")) {
-            return createEventReader(format, table, decoder, rows);
-        }
-        return (_, _, key, value) -> {
-            if (value == null) {
-                rows.deleteKey(key);
-            } else {
-                rows.insertRow(decoder.decodeBytes(value));
-            }
-        };
-    }
-
-    /** A null event is the tombstone that follows a delete. Compaction removes the delete in its favor. */
-    private ChangeReader createEventReader(
-            RecordFormat format, CatalogTable table, RecordDecoder decoder, RowWriter rows) {
-        DebeziumWriter changes = format.createDebeziumWriter(table, context.getOption("topic"), writer);
-        debeziumWriter = changes;
-        RecordSnapshotCheck snapshotCheck =
-                new RecordSnapshotCheck(context.getCluster(), table.definition(), writer, state);
-        boolean allowsCompaction = Boolean.parseBoolean(context.getOption("allow_compaction", "false"));
-        return (cursor, recordMillis, key, value) -> {
-            JsonNode event = value == null ? NullNode.getInstance() : decoder.decodeBytes(value);
-            if (event.isNull()) {
-                if (allowsCompaction && key != null) {
-                    rows.deleteKey(key);
-                }
-                return;
-            }
-            DebeziumChange change = DebeziumChange.parseEvent(event, key);
-            if (change.operation() == DebeziumChange.Operation.TRUNCATE) {
-                throw RecordDecoder.createError(
-                        "a truncation needs transaction_topic, which orders it among the records of other partitions");
-            }
-            snapshotCheck.checkEvent(cursor, event, recordMillis);
-            if (cursor.mayFollowCompactedRecord()) {
-                changes.discardUnchangedValues(change);
-            }
-            changes.writeChange(change);
         };
     }
 

@@ -32,7 +32,7 @@ final class RecordFetcher {
     private static final short TOPIC_NAME_VERSION = 12;
     private static final int MIN_RESPONSE_BYTES = 256 << 10;
     private static final int MAX_TOTAL_BYTES = 16 << 20;
-    private static final int MAX_PARTITION_BYTES = 1 << 20;
+    static final int MAX_PARTITION_BYTES = 1 << 20;
     private static final int MAX_WAIT_MILLIS = 100;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(5);
 
@@ -69,6 +69,13 @@ final class RecordFetcher {
      * move only when its partition is returned.
      */
     Map<TopicPartition, FetchResponseData.PartitionData> pollPartitions(Collection<PartitionCursor> cursors) {
+        return pollPartitions(cursors, MAX_PARTITION_BYTES, false);
+    }
+
+    /** With isUrgent, the leaders wait only briefly for new records, since other partitions may need their connections. */
+    Map<TopicPartition, FetchResponseData.PartitionData> pollPartitions(
+            Collection<PartitionCursor> cursors, int maxPartitionBytes, boolean isUrgent) {
+        int waitMillis = isUrgent ? (int) POLL_TIMEOUT.toMillis() : MAX_WAIT_MILLIS;
         ListMultimap<Node, PartitionCursor> cursorsByLeader = ArrayListMultimap.create();
         cursors.forEach(
                 cursor -> cursorsByLeader.put(requireNonNull(topic.leaders().get(cursor.getPartition())), cursor));
@@ -77,7 +84,8 @@ final class RecordFetcher {
                 int maxBytes = (int) Math.min(
                         Math.max(deliverableBytes.getOrDefault(leader, 0L), MIN_RESPONSE_BYTES),
                         MAX_TOTAL_BYTES / cursorsByLeader.keySet().size());
-                client.addRequest(leader, createRequest(cursorsByLeader.get(leader), maxBytes));
+                client.addRequest(
+                        leader, createRequest(cursorsByLeader.get(leader), maxBytes, maxPartitionBytes, waitMillis));
                 requestNanos.put(leader, System.nanoTime());
             }
         }
@@ -111,7 +119,8 @@ final class RecordFetcher {
         return partitions;
     }
 
-    private FetchRequest.Builder createRequest(List<PartitionCursor> cursors, int maxBytes) {
+    private FetchRequest.Builder createRequest(
+            List<PartitionCursor> cursors, int maxBytes, int maxPartitionBytes, int waitMillis) {
         // The broker fills its response in the order of the request.
         Collections.shuffle(cursors);
         Map<TopicPartition, FetchRequest.PartitionData> requests = new LinkedHashMap<>();
@@ -122,13 +131,13 @@ final class RecordFetcher {
                             topic.getId(cursor.getPartition()),
                             cursor.getReadOffset(),
                             FetchRequest.INVALID_LOG_START_OFFSET,
-                            MAX_PARTITION_BYTES,
+                            maxPartitionBytes,
                             Optional.ofNullable(epochs.get(cursor.getPartition()))
                                     .filter(epoch -> epoch >= 0),
                             cursor.getUnverifiedEpoch()));
         }
         short maxVersion = topic.ids().containsValue(Uuid.ZERO_UUID) ? TOPIC_NAME_VERSION : TOPIC_ID_VERSION;
-        return FetchRequest.Builder.forConsumer(maxVersion, MAX_WAIT_MILLIS, 1, requests)
+        return FetchRequest.Builder.forConsumer(maxVersion, waitMillis, 1, requests)
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
                 .setMaxBytes(maxBytes);
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a source's records into transactions. After a record is added or rejected, its cursor commits the next position. */
 interface RecordHandler {
-    void addRecord(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value);
+    void addRecord(PartitionCursor cursor, SourceRecord record);
 
     /** Handles a record that cannot be read from its batch. */
     void rejectRecord(PartitionCursor cursor, String error);
@@ -23,6 +23,14 @@ interface RecordHandler {
     /** Precedes the first record. endOffsetsFetcher returns the partitions' current end offsets. */
     default void startReading(
             Collection<PartitionCursor> cursors, Supplier<Map<TopicPartition, Long>> endOffsetsFetcher) {}
+
+    /** Returns whether the partitions need a {@link BatchMerger}. The result is fixed after {@link #startReading}. */
+    default boolean needsTimeOrder() {
+        return false;
+    }
+
+    /** Notes a record before the position of cursor, in a batch that a {@link BatchMerger} reads again. */
+    default void addAppliedRecord(PartitionCursor cursor, SourceRecord record) {}
 
     /** Returns whether cursor may read another record. */
     default boolean hasCapacity(PartitionCursor cursor) {

@@ -195,7 +195,7 @@ final class SnapshotTracker {
         if (offsets == null || needsConfirmation) {
             return;
         }
-        boolean hasEnded = hasStarted() || acceptsEarlyRows()
+        boolean hasEnded = (hasStarted() || acceptsEarlyRows())
                 ? commitQueue.hasPassed(offsets) && tableQueues.stream().allMatch(queue -> queue.hasPassed(offsets))
                 : tableQueues.stream().allMatch(queue -> queue.hasChangeOrReached(offsets));
         if (hasEnded) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
@@ -46,6 +47,7 @@ final class TopicReader {
     private final SourceWriter writer;
     private final RecordHandler handler;
     private final BatchReader batchReader;
+    private final BatchMerger merger;
     private final TopicMetadata.Description topic;
     private final Map<TopicPartition, Integer> epochs;
     private final RecordFetcher fetcher;
@@ -69,6 +71,7 @@ final class TopicReader {
         savedGap = new SavedGap(writer, metadata);
         groupOffsets = new GroupOffsets(context, metadata);
         batchReader = new BatchReader(handler);
+        merger = new BatchMerger(batchReader);
         topic = metadata.fetchDescription();
         epochs = getEpochs(metadata.fetchOffsets(topic.getPartitions(), OffsetSpec.latest()));
         fetcher = new RecordFetcher(fetchClient, topic, epochs, this::fetchUnchangedTopic);
@@ -298,8 +301,19 @@ final class TopicReader {
                         .filter(PartitionCursor::isAtMalformedRecord)
                         .toList()
                 : Collections2.filter(cursors.values(), handler::hasCapacity);
-        Map<TopicPartition, FetchResponseData.PartitionData> partitions = fetcher.pollPartitions(readCursors);
-        partitions.forEach((partition, data) -> batchReader.applyFetch(getCursor(partition), data));
+        Map<TopicPartition, FetchResponseData.PartitionData> partitions;
+        if (handler.needsTimeOrder()) {
+            partitions = fetcher.pollPartitions(
+                    merger.selectUnfetched(readCursors),
+                    BatchMerger.computePartitionBytes(cursors.size()),
+                    merger.hasBatches());
+            merger.addFetches(partitions.entrySet().stream()
+                    .collect(Collectors.toMap(entry -> getCursor(entry.getKey()), Map.Entry::getValue)));
+            merger.applyBatches(readCursors);
+        } else {
+            partitions = fetcher.pollPartitions(readCursors);
+            partitions.forEach((partition, data) -> batchReader.applyFetch(getCursor(partition), data));
+        }
         handler.applyQueuedRecords();
         groupOffsets.commitDeletions(Collections2.transform(partitions.keySet(), this::getCursor));
     }

@@ -84,6 +84,7 @@ final class TransactionAssembler implements RecordHandler {
     private final OpenPositions boundaryPositions;
 
     private final long maxPartBytes;
+    private final boolean hasStartOffsets;
 
     private Supplier<Map<TopicPartition, Long>> endOffsetsFetcher = Map::of;
     private @Nullable PartitionQueue commitQueue;
@@ -98,6 +99,7 @@ final class TransactionAssembler implements RecordHandler {
         this.context = context;
         this.writer = writer;
         this.state = state;
+        hasStartOffsets = !context.getOption("start_offsets").isEmpty();
         transactionTopic = context.getOption("transaction_topic");
         topicPrefix = transactionTopic.substring(0, transactionTopic.lastIndexOf('.') + 1);
         decodersByTopic.put(transactionTopic, format.createDecoder());
@@ -122,7 +124,7 @@ final class TransactionAssembler implements RecordHandler {
         signalWindows = new SignalWindows(positions, appliedChanges.getCommitLsn(), this::mayBeSignalTopic);
         succession = new SnapshotSuccession(
                 context.getCluster(),
-                !context.getOption("start_offsets").isEmpty(),
+                hasStartOffsets,
                 state,
                 positions,
                 appliedChanges,
@@ -164,7 +166,10 @@ final class TransactionAssembler implements RecordHandler {
     }
 
     @Override
-    public void addRecord(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value) {
+    public void addRecord(PartitionCursor cursor, SourceRecord record) {
+        long recordMillis = record.timeMillis();
+        byte[] key = record.key();
+        byte[] value = record.value();
         String topic = cursor.getPartition().topic();
         try {
             JsonNode decoded = value == null
@@ -174,13 +179,15 @@ final class TransactionAssembler implements RecordHandler {
                 Commit commit = DebeziumEvent.parseBoundary(decoded, topicPrefix, recordMillis);
                 if (commit == null) {
                     SnapshotSuccession.recordBegin(requireNonNull(commitQueue), recordMillis);
+                } else if (hasStartOffsets) {
+                    appliedChanges.recordFirstCommit(requireNonNull(commitQueue), commit);
                 }
                 queueEvent(cursor, commit, estimateBytes(decoded.path("data_collections")));
             } else if (!decoded.isNull()) {
                 long rowBytes = estimateBytes(decoded.path("before")) + estimateBytes(decoded.path("after"));
                 queueEvent(
                         cursor,
-                        DebeziumEvent.parseChange(decoded, key, topicPrefix, topic, recordMillis),
+                        DebeziumEvent.parseChange(decoded, record, topicPrefix, topic),
                         rowBytes + (key == null ? 0 : key.length));
             }
         } catch (LockstepException failure) {
@@ -385,7 +392,11 @@ final class TransactionAssembler implements RecordHandler {
                             + " names no previous commit, so Debezium has lost its position, and may have missed changes",
                     () -> appliedChanges.markLostPosition(commit));
         }
-        applyEvent(queue, change.change());
+        if (AppliedChanges.precedesStart(requireNonNull(commitQueue), commit.lsn(), commit.timeMillis())) {
+            removeEvent(queue);
+        } else {
+            applyEvent(queue, change.change());
+        }
         appliedChanges.addChange(queue, change, commit);
         addedPartitions.addChange(queue, change.change());
     }
@@ -463,7 +474,10 @@ final class TransactionAssembler implements RecordHandler {
                 ? transaction.getResumedTransaction() == null
                         && change.order() <= transaction.getAppliedCount(queue.getTopic())
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
-        if (isRepeated && !appliedChanges.includesChange(queue, change)) {
+        if (isRepeated
+                && !appliedChanges.includesChange(queue, change)
+                && !AppliedChanges.precedesStart(
+                        requireNonNull(commitQueue), change.previousCommitLsn(), change.commitMillis())) {
             throw positions.saveGap(
                     state,
                     queue.describeFirstRecord()

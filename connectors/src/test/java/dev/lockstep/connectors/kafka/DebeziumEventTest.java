@@ -28,10 +28,12 @@ final class DebeziumEventTest {
                 {"op":"c","after":{"id":1},"transaction":{"id":"7:800","data_collection_order":1},
                  "source":{"connector":"postgresql","schema":"s","table":"t","lsn":800,"sequence":"[\\"700\\",\\"800\\"]"}}""".getBytes(UTF_8);
 
-        assertThatThrownBy(
-                        () -> DebeziumEvent.parseChange(decoder.decodeBytes(record), null, "bank.", "bank.s.routed", 0))
+        assertThatThrownBy(() -> DebeziumEvent.parseChange(
+                        decoder.decodeBytes(record), new SourceRecord(0, null, null, false), "bank.", "bank.s.routed"))
                 .hasMessageContaining("default topic names");
         RecordFuzzer.mutateRecord(
-                record, bytes -> DebeziumEvent.parseChange(decoder.decodeBytes(bytes), null, "bank.", "bank.s.t", 0));
+                record,
+                bytes -> DebeziumEvent.parseChange(
+                        decoder.decodeBytes(bytes), new SourceRecord(0, null, null, false), "bank.", "bank.s.t"));
     }
 }

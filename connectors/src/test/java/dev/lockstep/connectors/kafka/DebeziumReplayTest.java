@@ -234,6 +234,27 @@ final class DebeziumReplayTest {
         }
     }
 
+    /** The table has the result of transaction 2. The replay of transactions 1 and 2 is read before or after the original of 3. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesNoReplayOfTheTransactionsBeforeStartOffsets(boolean isOriginalApplied) {
+        TopicPartition other = new TopicPartition("p.s.a", 1);
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE, "INSERT INTO $s_a VALUES (0, 2), (1, 7)")) {
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = 'p.s.a/0:0')");
+            source.addRecords(List.of(createChange(3, "u", 0), createCommit(3, 1)));
+            source.startAttempt();
+            if (isOriginalApplied) {
+                source.fetchAllRecords();
+            }
+            source.addRecords(List.of(moveRecord(createChange(1, "u", 0), other, 1), createCommit(1, 1)));
+            List.of(2, 3, 4).forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|4", "a|1|7");
+        }
+    }
+
     /** Returns an id to which the default partitioner gives oldIndex of two partitions, and newIndex of three. */
     private static int findId(int oldIndex, int newIndex) {
         return IntStream.range(1, 1000)

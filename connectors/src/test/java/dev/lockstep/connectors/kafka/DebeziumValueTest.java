@@ -313,6 +313,48 @@ final class DebeziumValueTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"r", "c"})
+    void stopsAtAChangeWithTheFormerNameOfAColumn(String firstOperation) {
+        String event = "{'op':'%s','after':{'id':1,'amount':%d},'source':{'ts_ms':%2$d}}";
+        createSource(
+                "(extra int, id int PRIMARY KEY, amount int); ALTER TABLE %s DROP extra".formatted(name),
+                event.formatted(firstOperation, 1));
+        waitForRows("1|1");
+        CLUSTER.execute("ALTER TABLE %s RENAME amount TO balance".formatted(name));
+
+        setEvents(event.formatted(firstOperation, 1), event.formatted("u", 2));
+
+        waitForError("lacks column \"balance\"");
+        CLUSTER.execute("ALTER TABLE %s RENAME balance TO amount".formatted(name));
+        waitForRows("1|2");
+    }
+
+    @Test
+    void stopsAtANullArrayInTheUpdateOfAKey() {
+        String fields = "{'field':'body','type':'array','items':{'type':'float64'}}";
+        createSource(
+                "(id int PRIMARY KEY, body text)",
+                addSchema(fields, "{'op':'c','after':{'id':1,'body':null}}"),
+                FakeBroker.OLD_KEY_PREFIX + addSchema(fields, "{'op':'c','after':{'id':2,'body':null}}"));
+
+        waitForError("offset=1: field \"body\" is NULL");
+    }
+
+    @Test
+    void storesAnErrorForTheUnchangedValueOfAnUpdatedKey() {
+        createSource(
+                "(id int PRIMARY KEY, amount int, body text)",
+                "{'op':'c','after':{'id':2,'amount':1,'body':'other'}}",
+                FakeBroker.OLD_KEY_PREFIX
+                        + "{'op':'c','after':{'id':2,'amount':2,'body':'%s'}}".formatted(PLACEHOLDER));
+
+        waitUntil(() ->
+                assertThat(CLUSTER.queryRows("SELECT id, amount FROM " + name)).containsExactly("2|2"));
+        assertThatThrownBy(() -> CLUSTER.queryRows("SELECT body FROM " + name))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNREPRESENTABLE_SOURCE_VALUE);
+    }
+
     @Test
     void continuesIfTheTableGetsAColumnBeforeTheUpstream() {
         createSource("(id int PRIMARY KEY)", "{'op':'c','after':{'id':1}}");

@@ -17,12 +17,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -58,6 +62,12 @@ final class FakeBroker implements AutoCloseable {
 
     /** The value that stands for a transaction marker. */
     static final String MARKER = "marker";
+
+    /** Precedes the value of a record with Debezium's header for an updated key. */
+    static final String OLD_KEY_PREFIX = "with old key ";
+
+    /** A value with its own timestamp and key. */
+    private static final Pattern KEYED_VALUE = Pattern.compile("at (\\d+) for (\\S+) (.*)");
 
     private static final Uuid TOPIC_ID = Uuid.randomUuid();
 
@@ -343,9 +353,8 @@ final class FakeBroker implements AutoCloseable {
                     MemoryRecords.withRecords(baseOffset, Compression.gzip().build(), 0, records));
         }
         if (log.isOneBatch) {
-            SimpleRecord[] records = log.values.stream()
-                    .map(value -> new SimpleRecord(log.timestamp, value.getBytes(UTF_8)))
-                    .toArray(SimpleRecord[]::new);
+            SimpleRecord[] records =
+                    log.values.stream().map(value -> createRecord(log, value)).toArray(SimpleRecord[]::new);
             return data.setRecords(MemoryRecords.withRecords(0, Compression.NONE, log.recordEpoch, records));
         }
         String value = log.values.get(offset);
@@ -355,17 +364,28 @@ final class FakeBroker implements AutoCloseable {
                 data.setRecords(MemoryRecords.withEndTransactionMarker(
                         offset, 0, 0, 1, (short) 0, new EndTransactionMarker(ControlRecordType.COMMIT, 0)));
             default ->
-                data.setRecords(MemoryRecords.withRecords(
-                        offset,
-                        Compression.NONE,
-                        log.recordEpoch,
-                        value.startsWith(TOMBSTONE_PREFIX)
-                                ? new SimpleRecord(
-                                        log.timestamp,
-                                        value.substring(TOMBSTONE_PREFIX.length())
-                                                .getBytes(UTF_8),
-                                        null)
-                                : new SimpleRecord(log.timestamp, value.getBytes(UTF_8))));
+                data.setRecords(
+                        MemoryRecords.withRecords(offset, Compression.NONE, log.recordEpoch, createRecord(log, value)));
         };
+    }
+
+    private static SimpleRecord createRecord(Log log, String value) {
+        Matcher keyed = KEYED_VALUE.matcher(value);
+        if (keyed.matches()) {
+            return new SimpleRecord(
+                    Long.parseLong(keyed.group(1)),
+                    keyed.group(2).equals("none") ? null : keyed.group(2).getBytes(UTF_8),
+                    keyed.group(3).equals("none") ? null : keyed.group(3).getBytes(UTF_8));
+        } else if (value.startsWith(TOMBSTONE_PREFIX)) {
+            return new SimpleRecord(
+                    log.timestamp, value.substring(TOMBSTONE_PREFIX.length()).getBytes(UTF_8), null);
+        } else if (value.startsWith(OLD_KEY_PREFIX)) {
+            return new SimpleRecord(
+                    log.timestamp,
+                    null,
+                    value.substring(OLD_KEY_PREFIX.length()).getBytes(UTF_8),
+                    new Header[] {new RecordHeader(SourceRecord.OLD_KEY_HEADER, new byte[0])});
+        }
+        return new SimpleRecord(log.timestamp, value.getBytes(UTF_8));
     }
 }

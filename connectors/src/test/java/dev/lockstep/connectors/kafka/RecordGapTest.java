@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.connectors.ConnectorCluster;
 import dev.lockstep.core.ErrorCode;
-import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -154,26 +153,6 @@ final class RecordGapTest {
         createSource(DEBEZIUM_OPTIONS);
 
         waitForIds("1", "2", "3");
-    }
-
-    /** The insert is delayed in the key's old partition. */
-    @Test
-    @KnownBug(id = "W932", failure = "the rows after both partitions")
-    void ordersTheEventsOfAKeyThatMovesToAnAddedPartition() {
-        setValues(0, formatEvent("c", 0, 5));
-        createSource(DEBEZIUM_OPTIONS);
-        waitForIds("0");
-        String deletion = formatEvent("d", 1, 20).replace("after", "before");
-        FakeBroker.Log addedLog = createLog(0, deletion, formatEvent("c", 2, 30));
-        setLogs(createLog(0, formatEvent("c", 0, 5)), addedLog);
-        waitForIds("0", "2");
-
-        setLogs(createLog(0, formatEvent("c", 0, 5), formatEvent("c", 1, 10), formatEvent("c", 3, 40)), addedLog);
-
-        waitUntil(() -> assertThat(CLUSTER.queryRows("TABLE " + name)).contains("3"));
-        assertThat(CLUSTER.queryRows("TABLE " + name))
-                .as("the rows after both partitions")
-                .doesNotContain("1");
     }
 
     /** The event's time equals its LSN. */

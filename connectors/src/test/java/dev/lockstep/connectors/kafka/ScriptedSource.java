@@ -130,9 +130,11 @@ final class ScriptedSource implements AutoCloseable {
                     record.timeMillis(),
                     () -> handler.addRecord(
                             cursor,
-                            record.timeMillis(),
-                            record.key() == null ? null : record.key().getBytes(UTF_8),
-                            record.value().getBytes(UTF_8)));
+                            new SourceRecord(
+                                    record.timeMillis(),
+                                    record.key() == null ? null : record.key().getBytes(UTF_8),
+                                    record.value().getBytes(UTF_8),
+                                    false)));
         }
         handler.applyQueuedRecords();
         requireNonNull(writer).saveCommitted();

@@ -48,14 +48,16 @@ public record DebeziumChange(
         READ,
         INSERT,
         UPDATE,
+        /** The insert that follows the delete of an updated primary key. Like an update, it may lack unchanged values. */
+        KEY_UPDATE,
         DELETE,
         TRUNCATE
     }
 
-    public static DebeziumChange parseEvent(JsonNode event, byte @Nullable [] recordKey) {
+    public static DebeziumChange parseEvent(JsonNode event, byte @Nullable [] recordKey, boolean hasOldKey) {
         Operation operation = switch (event.path("op").asText()) {
             case "r" -> Operation.READ;
-            case "c" -> Operation.INSERT;
+            case "c" -> hasOldKey ? Operation.KEY_UPDATE : Operation.INSERT;
             case "u" -> Operation.UPDATE;
             case "d" -> Operation.DELETE;
             case "t" -> Operation.TRUNCATE;
@@ -76,6 +78,11 @@ public record DebeziumChange(
                 source.path("connector").asText().equals("postgresql") ? parsePreviousCommitLsn(source) : timeMillis,
                 timeMillis,
                 operation == Operation.READ && !source.path("snapshot").asText().equals("incremental"));
+    }
+
+    /** Returns the row whose key the change names. */
+    public JsonNode getChangedRow() {
+        return operation == Operation.DELETE ? oldRow : newRow;
     }
 
     private static long parsePreviousCommitLsn(JsonNode source) {

@@ -12,7 +12,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,15 +74,16 @@ public final class DebeziumWriter {
         }
     }
 
-    public void writeChange(DebeziumChange change) {
-        checkRecordKey(change.recordKey());
-        // Debezium turns the update of a key into a delete and an insert only if the upstream table has that key.
-        if (change.operation() == Operation.UPDATE
-                && change.recordKey() == null
-                && change.oldRow().isObject()
-                && !rows.getKey(change.oldRow()).equals(rows.getKey(change.newRow()))) {
-            for (Operation operation : List.of(Operation.DELETE, Operation.INSERT)) {
-                writeChange(new DebeziumChange(
+    /** Returns the changes of single rows. Debezium turns the update of a key into a delete and an insert only if the upstream table has that key. */
+    public List<DebeziumChange> splitChange(DebeziumChange change) {
+        if (change.operation() != Operation.UPDATE
+                || change.recordKey() != null
+                || !change.oldRow().isObject()
+                || rows.getKey(change.oldRow()).equals(rows.getKey(change.newRow()))) {
+            return List.of(change);
+        }
+        return Stream.of(Operation.DELETE, Operation.INSERT)
+                .map(operation -> new DebeziumChange(
                         operation,
                         change.oldRow(),
                         change.newRow(),
@@ -89,17 +92,43 @@ public final class DebeziumWriter {
                         change.createdMicros(),
                         change.streamPosition(),
                         change.timeMillis(),
-                        false));
-            }
-            return;
+                        false))
+                .toList();
+    }
+
+    /** Returns the columns whose values an update takes from the existing row. */
+    public BitSet findUnchangedColumns(DebeziumChange change) {
+        return change.operation() == Operation.UPDATE
+                ? findColumns(change, DebeziumChange::isPlaceholder)
+                : new BitSet();
+    }
+
+    public void writeChange(DebeziumChange change) {
+        checkRecordKey(change.recordKey());
+        splitChange(change).forEach(this::writeRowChange);
+    }
+
+    /** Writes a change that precedes applied updates of its row. It sets only openColumns, which those have left unchanged. */
+    public void writeLateChange(DebeziumChange change, BitSet openColumns) {
+        keyCheck.addLateChange(change);
+        BitSet keptColumns = findColumns(change, DebeziumChange::isPlaceholder);
+        table.listVisibleColumns().stream()
+                .filter(column ->
+                        !openColumns.get(column) && !table.primaryKey().contains(column))
+                .forEach(keptColumns::set);
+        if (change.operation() != Operation.DELETE && !openColumns.isEmpty()) {
+            rows.updateRow(change.newRow(), keptColumns);
         }
+    }
+
+    private void writeRowChange(DebeziumChange change) {
         if (identityCheck != null) {
             identityCheck.checkChange(change);
         }
         switch (change.operation()) {
             case TRUNCATE -> rows.deleteAllRows();
             case DELETE -> rows.deleteRow(change.oldRow());
-            case READ, INSERT, UPDATE -> writeNewRow(change);
+            case READ, INSERT, UPDATE, KEY_UPDATE -> writeNewRow(change);
         }
         if (!keyCheck.hasEnded()) {
             keyCheck.addChange(change, identityCheck != null && identityCheck.mayLackOldKey(change));
@@ -107,30 +136,38 @@ public final class DebeziumWriter {
     }
 
     private void writeNewRow(DebeziumChange change) {
-        BitSet columns = new BitSet();
-        BitSet unchangedColumns = new BitSet();
-        for (Map.Entry<String, JsonNode> field : change.newRow().properties()) {
-            Integer column = rows.findColumnIndex(field.getKey());
-            if (column != null) {
-                columns.set(column);
-                unchangedColumns.set(column, DebeziumChange.isPlaceholder(field.getValue()));
-            }
-        }
-        if (change.operation() == Operation.READ) {
-            snapshotColumns.addColumns(columns, change.streamPosition());
-        } else if (change.newRow().isObject()) {
+        BitSet columns = findColumns(change, _ -> true);
+        BitSet unchangedColumns = findColumns(change, DebeziumChange::isPlaceholder);
+        if (change.operation() != Operation.READ && change.newRow().isObject()) {
             snapshotColumns.checkColumns(columns, change.streamPosition());
         }
         if (unchangedColumns.isEmpty()) {
             rows.insertRow(change.newRow());
-        } else if (change.operation() == Operation.UPDATE
+        } else if (change.operation() != Operation.READ
                 && table.primaryKey().stream().noneMatch(unchangedColumns::get)) {
+            // After an update of the key, the unchanged values are not those of a row with the new one.
+            if (change.operation() != Operation.UPDATE) {
+                rows.deleteRow(change.newRow());
+            }
             rows.updateRow(change.newRow(), unchangedColumns);
         } else {
             throw RecordDecoder.createError(
                     "a new row has %s instead of a value; the upstream table needs REPLICA IDENTITY FULL",
                     DebeziumChange.PLACEHOLDER);
         }
+        // A transaction can add a column between its changes.
+        snapshotColumns.addColumns(columns, change.streamPosition() + (change.operation() == Operation.READ ? 0 : 1));
+    }
+
+    private BitSet findColumns(DebeziumChange change, Predicate<JsonNode> valueFilter) {
+        BitSet columns = new BitSet();
+        for (Map.Entry<String, JsonNode> field : change.newRow().properties()) {
+            Integer column = rows.findColumnIndex(field.getKey());
+            if (column != null && valueFilter.test(field.getValue())) {
+                columns.set(column);
+            }
+        }
+        return columns;
     }
 
     /** Throws if recordKey has other fields than the primary key. A key in another format says nothing. */

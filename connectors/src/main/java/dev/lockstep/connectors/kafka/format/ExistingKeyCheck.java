@@ -85,7 +85,7 @@ final class ExistingKeyCheck {
         }
         boolean isDelete = change.operation() == Operation.DELETE;
         if (snapshotMillis != null && !isDisabled && change.operation() != Operation.TRUNCATE) {
-            List<String> key = rows.listKeyTexts(isDelete ? change.oldRow() : change.newRow());
+            List<String> key = rows.listKeyTexts(change.getChangedRow());
             long hash = Hashing.murmur3_128()
                     .hashString(String.join("\0", key), UTF_8)
                     .asLong();
@@ -103,6 +103,11 @@ final class ExistingKeyCheck {
         if (requiredKeys.size() >= MAX_LOOKUP_COUNT) {
             lookUpKeys();
         }
+    }
+
+    /** Notes a change that arrives after a later one of its row, which may thus have been absent. */
+    void addLateChange(DebeziumChange change) {
+        requiredKeys.remove(rows.listKeyTexts(change.getChangedRow()));
     }
 
     /** Precedes each sending of the committed transactions. */

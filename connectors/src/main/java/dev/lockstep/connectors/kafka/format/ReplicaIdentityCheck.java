@@ -57,12 +57,18 @@ final class ReplicaIdentityCheck {
                 && mayLackKey(change)) {
             throw createError(
                     "the deleted row has values besides its key, which may be a default, as with REPLICA IDENTITY USING INDEX");
-        } else if (change.operation() == Operation.UPDATE && !change.oldRow().isObject()) {
+        }
+        if (change.operation() == Operation.KEY_UPDATE
+                || (change.operation() == Operation.UPDATE && !change.oldRow().isObject())) {
             change.newRow().properties().forEach(field -> checkUpdatedValue(field.getKey(), field.getValue()));
-        } else if (change.transactionId() != 0
-                && (change.operation() == Operation.INSERT || change.operation() == Operation.DELETE)) {
+        }
+        if (change.transactionId() != 0 && (isInsert(change) || change.operation() == Operation.DELETE)) {
             checkDuplicateKey(change);
         }
+    }
+
+    private static boolean isInsert(DebeziumChange change) {
+        return change.operation() == Operation.INSERT || change.operation() == Operation.KEY_UPDATE;
     }
 
     /** Returns whether the upstream row may have had another key than the one that change names. */
@@ -93,7 +99,7 @@ final class ReplicaIdentityCheck {
             insertedKeyHashes.clear();
         }
         boolean isFull = insertedKeyHashes.size() >= MAX_KEY_COUNT || transactionId == interruptedTransactionId;
-        if (change.operation() == Operation.INSERT && !isFull) {
+        if (isInsert(change) && !isFull) {
             if (insertedKeyHashes.isEmpty()) {
                 positions.putPosition(positionName, transactionId);
             }

@@ -97,27 +97,36 @@ public final class RowWriter {
         writer.sendIfFull();
     }
 
-    /** Deletes the row whose primary key is in a record's key. */
-    public void deleteKey(byte @Nullable [] recordKey) {
+    /** Returns the row with the primary key that the key of a record without a value names. */
+    public JsonNode decodeKey(byte @Nullable [] recordKey) {
         if (recordKey == null) {
             throw RecordDecoder.createError("the record has neither a key nor a value");
         }
+        JsonNode key;
         try {
-            JsonNode key = keyDecoder.decodeBytes(recordKey);
-            deleteRow(
-                    key.isValueNode() && table.primaryKey().size() == 1
-                            ? JsonNodeFactory.instance
-                                    .objectNode()
-                                    .set(
-                                            table.columns()
-                                                    .get(table.primaryKey().getFirst())
-                                                    .name(),
-                                            key)
-                            : key);
+            key = keyDecoder.decodeBytes(recordKey);
         } catch (LockstepException failure) {
-            throw RecordDecoder.createError(
-                    "the record has no value, and its key names no row to delete: %s", failure.getMessage());
+            throw createKeyError(failure);
         }
+        return key.isValueNode() && table.primaryKey().size() == 1
+                ? JsonNodeFactory.instance
+                        .objectNode()
+                        .set(table.columns().get(table.primaryKey().getFirst()).name(), key)
+                : key;
+    }
+
+    /** Deletes the row of a result of {@link #decodeKey}. */
+    public void deleteKey(JsonNode key) {
+        try {
+            deleteRow(key);
+        } catch (LockstepException failure) {
+            throw createKeyError(failure);
+        }
+    }
+
+    private static LockstepException createKeyError(LockstepException cause) {
+        return RecordDecoder.createError(
+                "the record has no value, and its key names no row to delete: %s", cause.getMessage());
     }
 
     /** Sets the columns of row except unchangedColumns. If the table lacks the row, those get an error, since their values are unknown. */

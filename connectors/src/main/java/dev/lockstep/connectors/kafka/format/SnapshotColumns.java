@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The columns of a table for which Debezium's snapshots had values. A change without one of them would replace its value by the
+ * The columns of a table for which Debezium's snapshots or changes had values. A later change without one of them would replace its value by the
  * default. PostgreSQL streams no generated column. Without a snapshot's row, only the option {@code local_columns} tells such a column
  * from one that the upstream lacks.
  */
@@ -30,7 +30,7 @@ final class SnapshotColumns {
                         positionsByColumn.compute(column, (_, _) -> positions.getPosition(formatName(column))));
     }
 
-    /** Saves the columns of a snapshot's row with the open transaction. */
+    /** Saves the columns of a row with the open transaction. */
     void addColumns(BitSet rowColumns, long streamPosition) {
         rowColumns.stream()
                 .filter(column -> streamPosition < positionsByColumn.getOrDefault(column, Long.MAX_VALUE))
@@ -48,8 +48,9 @@ final class SnapshotColumns {
         positionsByColumn.forEach((column, rowPosition) -> {
             if (!rowColumns.get(column) && streamPosition >= rowPosition) {
                 throw RecordDecoder.createError(
-                        "the change lacks column \"%s\", which the snapshot had, so that is generated or dropped upstream;"
-                                + " drop it from table \"%s\", and set unknown_fields = ignore",
+                        "the change lacks column \"%s\", which an earlier row had. If the upstream has another name for it, rename it to that"
+                                + " until the source has passed those changes. If it is generated or dropped upstream, drop it from table \"%s\","
+                                + " and set unknown_fields = ignore",
                         table.columns().get(column).name(), table.name());
             }
         });
@@ -71,7 +72,8 @@ final class SnapshotColumns {
         addColumns(keyColumns, 0);
     }
 
+    /** A column keeps its index when it is renamed, or others are dropped. */
     private String formatName(int column) {
-        return "snapshot column %s in %s".formatted(table.columns().get(column).name(), topic);
+        return "snapshot column %d in %s".formatted(column, topic);
     }
 }

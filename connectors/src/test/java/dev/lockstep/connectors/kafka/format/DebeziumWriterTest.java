@@ -74,7 +74,7 @@ final class DebeziumWriterTest {
                 .decodeBytes(encodeJson("{'op':'d','before':{'id':'%s','amount':5}}".formatted(id.replace("'", ""))));
 
         Throwable failure =
-                catchThrowable(() -> changes.writeChange(DebeziumChange.parseEvent(event, encodeJson(key))));
+                catchThrowable(() -> changes.writeChange(DebeziumChange.parseEvent(event, encodeJson(key), false)));
 
         if (isRefused) {
             assertThat(failure).hasMessageContaining("replica_identity_confirmed");
@@ -99,7 +99,7 @@ final class DebeziumWriterTest {
                         {'name':'after','type':{'type':'record','name':'Row','fields':[{'name':'id','type':'string'},{'name':'amount','type':'float'}]}}""")
                 .decodeBytes(HexFormat.of().parseHex("0000000001" + "0263" + "0261" + "3fb49649"));
 
-        changes.writeChange(DebeziumChange.parseEvent(event, null));
+        changes.writeChange(DebeziumChange.parseEvent(event, null, false));
         writer.commitPart();
         writer.saveCommitted();
 
