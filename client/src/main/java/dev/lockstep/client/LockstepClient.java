@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.client.connection.UnderscoreHostTrustManager;
 import com.google.common.collect.MapMaker;
 import dev.lockstep.change.Utf8Text;
 import dev.lockstep.change.json.TargetTable;
@@ -229,7 +230,10 @@ public final class LockstepClient implements AutoCloseable {
             return null;
         }
         SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-        if (configuration.trustedCertificateFile() != null) {
+        if (configuration.gateways().stream()
+                .anyMatch(gateway -> UnderscoreHostTrustManager.hasUnderscore(gateway.getHostString()))) {
+            builder.trustManager(new UnderscoreHostTrustManager(configuration.trustedCertificateFile()));
+        } else if (configuration.trustedCertificateFile() != null) {
             builder.trustManager(configuration.trustedCertificateFile().toFile());
         }
         try {

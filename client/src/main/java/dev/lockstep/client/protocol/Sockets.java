@@ -45,7 +45,7 @@ public final class Sockets {
         if (cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException) {
             return new LockstepException(
                     ErrorCode.AUTHENTICATION_FAILED,
-                    "the gateway's certificate is not trusted: " + cause.getMessage(),
+                    "the gateway's certificate is not trusted: " + cause.getCause().getMessage(),
                     cause);
         }
         return cause instanceof LockstepException failure
