@@ -14,4 +14,8 @@ fallible above 308 digits. The other marks stay, because they let the planner mo
 
 **Tests.** `KernelCompilerTest.yieldsTheErrorOfAnyCall` and `yieldsTheErrorOfANumericBeyondTheRangeOfDouble`.
 
-**Still open.** `ExtremeValueErrorTest.reportsNoStepLimitForARowThatAJoinDrops` is expected to fail.
+**Later fix.** A constant `LIKE` pattern counts as infallible only if at most 47 characters start at its first `%`, since 4 MiB of text then stay within the step limit. A longer one is evaluated after
+the joins, which costs their state. `ExtremeValueErrorTest.reportsNoStepLimitForARowThatAJoinDrops` failed before.
+
+**Still open.** The equality of an interval without a normal form (R620), arithmetic at the limit of `numeric`, and `LIKE` on a computed text of over 4 MiB. Marking the first two would keep every comparison of intervals, and every sum of
+numerics, above its joins. `ExtremeValueErrorTest.reportsNoExtremeIntervalOfARowThatAJoinDrops` is expected to fail.

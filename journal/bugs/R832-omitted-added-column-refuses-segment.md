@@ -7,5 +7,6 @@
 **Fix, for HTTP.** Unless the line is a retry of an applied one, its inserts include every added column that needs a value, so the parser refuses that line alone.
 
 **Still open.** A Java producer ends, with the right error and nothing applied. Refusing the insert in the client was considered and dropped: the client cannot tell a new transaction from the replay of one that was applied before the column existed, and would report that as not applied.
+Refusing it only beyond the replayed sequence numbers fails too: a refused transaction takes no number, but the same input would take one in a later replay, which then conflicts at each attempt.
 
 **Tests.** In `SchemaChangeTest`: `refusesOnlyTheLineThatOmitsAnAddedRequiredColumn`; `keepsAJavaProducerAfterAnInsertThatOmitsAnAddedRequiredColumn` is the expected failure.

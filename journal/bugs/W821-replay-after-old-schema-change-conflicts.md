@@ -10,6 +10,9 @@
 
 **Limit.** Release 0.2.0 has not recorded its defaults. That matters only for a replay, in the 10 minutes after the upgrade, of what a producer with such a default wrote before it.
 
+Three remedies were weighed from the code, and none was built. No log entry names the release that wrote it, so the gateway cannot single out those originals. Doubting every table of 0.2.0 after each gateway's start
+would replace `SEQUENCE_CONFLICT` by `OUTCOME_UNKNOWN` for good. Storing all tables again at the upgrade would mark them for just 10 minutes, but needs a catalog change that a standby and a full sequencer cannot make.
+
 **Cost.** One more field in version 6 of the catalog's format.
 
-**Test.** `DroppedTablesTest`.
+**Test.** `DroppedTablesTest`, whose `suspectsADefaultThatAnEarlierReleaseHasReplaced` is expected to fail.

@@ -1,10 +1,10 @@
 package dev.lockstep.client;
 
-import dev.lockstep.client.connection.UnderscoreHostTrustManager;
 import com.google.common.collect.MapMaker;
 import dev.lockstep.change.Utf8Text;
 import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.client.connection.Connector;
+import dev.lockstep.client.connection.UnderscoreHostTrustManager;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ErrorCode;

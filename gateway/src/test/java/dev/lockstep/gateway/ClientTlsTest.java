@@ -54,8 +54,10 @@ class ClientTlsTest {
             String host, String authorityName, String expectedMessage, @TempDir Path directory) throws Exception {
         List<String> hosts = List.of("app_gateway_1", "app-gateway-1");
         ClusterCertificates.create(directory.resolve("other"), hosts);
-        int port = startServer(ClusterCertificates.create(directory.resolve("own"), hosts).createPublicServerContext());
-        InetAddress address = InetAddress.getByAddress(host, InetAddress.getLoopbackAddress().getAddress());
+        int port = startServer(
+                ClusterCertificates.create(directory.resolve("own"), hosts).createPublicServerContext());
+        InetAddress address =
+                InetAddress.getByAddress(host, InetAddress.getLoopbackAddress().getAddress());
         ClientConfiguration configuration = new ClientConfiguration(
                 List.of(new InetSocketAddress(address, port)),
                 "guest",

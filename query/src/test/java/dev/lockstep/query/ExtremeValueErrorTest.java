@@ -7,13 +7,12 @@ import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Conditions that the planner treats as infallible, although they fail at extreme values. */
+/** Conditions that fail only at extreme values. */
 final class ExtremeValueErrorTest {
     @AutoClose
     private final EmbeddedBackend backend = new EmbeddedBackend(2);
 
     @Test
-    @KnownBug(id = "H43", failure = "the filter fails for a row with error=limit_exceeded")
     void reportsNoStepLimitForARowThatAJoinDrops() {
         assertJoinHidesErrors("selections.id = notes.id % 10");
     }
@@ -21,6 +20,23 @@ final class ExtremeValueErrorTest {
     @Test
     void reportsNoStepLimitForARowThatJoinKeysExclude() {
         assertJoinHidesErrors("selections.id = notes.id");
+    }
+
+    @Test
+    @KnownBug(id = "H43", failure = "out of range|out_of_range")
+    void reportsNoExtremeIntervalOfARowThatAJoinDrops() {
+        SqlSession session = backend.openSession();
+        runScript(session, """
+                CREATE TABLE contracts (id integer PRIMARY KEY, term interval);
+                CREATE TABLE selections (id integer PRIMARY KEY);
+                INSERT INTO contracts VALUES (1, '1 day'), (2, '178956970 years 7 months 2147483647 days 24 hours');
+                INSERT INTO selections VALUES (1)""");
+
+        assertThat(
+                        runScript(
+                                session,
+                                "SELECT contracts.id FROM selections JOIN contracts ON selections.id = contracts.id % 10 WHERE term = '1 day'"))
+                .containsExactly("1");
     }
 
     private void assertJoinHidesErrors(String condition) {

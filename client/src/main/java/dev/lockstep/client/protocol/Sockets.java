@@ -45,7 +45,8 @@ public final class Sockets {
         if (cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException) {
             return new LockstepException(
                     ErrorCode.AUTHENTICATION_FAILED,
-                    "the gateway's certificate is not trusted: " + cause.getCause().getMessage(),
+                    "the gateway's certificate is not trusted: "
+                            + cause.getCause().getMessage(),
                     cause);
         }
         return cause instanceof LockstepException failure

@@ -16,6 +16,9 @@ import java.util.Optional;
 
 /** Selects the method for a call or cast: a specialization where types or constants allow one, else the overload. */
 public final class Lowering {
+    /** LIKE retries what follows its first {@code %} at each character. Up to this length, that stays within the step limit for any stored text. */
+    private static final int MAX_SAFE_RETRY_LENGTH = 47;
+
     private Lowering() {}
 
     public static Invocation lowerCall(Call call) {
@@ -92,7 +95,8 @@ public final class Lowering {
             case LIKE, ILIKE ->
                 arguments.size() == 2
                         && arguments.getLast() instanceof Literal(String pattern, DataType _)
-                        && !pattern.endsWith("\\");
+                        && !pattern.endsWith("\\")
+                        && (!pattern.contains("%") || pattern.length() - pattern.indexOf('%') <= MAX_SAFE_RETRY_LENGTH);
             case SUBSTRING -> arguments.getLast() instanceof Literal(Long length, DataType _) && length >= 0;
             case EXTRACT, DATE_PART ->
                 (call.function() == ScalarFunction.EXTRACT

@@ -11,9 +11,12 @@ import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.query.EmbeddedBackend;
+import dev.lockstep.testing.KnownBug;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +36,21 @@ final class DroppedTablesTest {
                 .isEqualTo(hashInsert(old, 1, catalog))
                 .isNotEqualTo(hashInsert(old, 2, catalog));
         assertThat(DroppedTables.EMPTY.hasAmbiguousTable(Set.of(old.id()), catalog, declareColumns(old.id(), 2)))
+                .isTrue();
+    }
+
+    /** Release 0.2.0 has encoded this table {@code t (id int, status text)}, whose default it had changed from 'new' to 'pending'. */
+    @Test
+    @KnownBug(id = "W821", failure = "whether a replay may have another default")
+    void suspectsADefaultThatAnEarlierReleaseHasReplaced() {
+        Catalog catalog = CatalogCodec.decode(HexFormat.of()
+                .parseHex(
+                        "03780163cf484d4c492dd267666564622f494cca49d537746365642c6162ca4c61626464642b2e492c292d6603321998"
+                                + "1881220c8c0cff6100280d1638b7f3f4b133b73715302001460037ca1850fc121127"));
+        int tableId = catalog.getTable("t").id();
+
+        assertThat(DroppedTables.EMPTY.hasAmbiguousTable(Set.of(tableId), catalog, declareColumns(tableId, 1)))
+                .as("whether a replay may have another default")
                 .isTrue();
     }
 
