@@ -121,6 +121,34 @@ class HeldTimestampTest {
         assertThat(cluster.readRows(second, "total")).isEqualTo(FIRST_TOTAL);
     }
 
+    @Test
+    void drainsAllWorkersOntoSuccessorsOnceTheEarlierBlocksHaveEnded() {
+        Runnable firstRelease = cluster.gateway.holdSnapshot(acquireSnapshot());
+        Snapshot first = acquireSnapshot();
+        cluster.writeRow("accounts", 1, 400);
+        cluster.runSeconds(15);
+        List<SimulatedNode> workers = List.copyOf(cluster.engine.getCluster().getNodes(NodeRole.WORKER));
+        workers.forEach(worker -> cluster.waitFor(coordinator.setDraining(worker.getAddress(), true)));
+        workers.forEach(_ -> cluster.engine.getCluster().addNode(NodeRole.WORKER, Pools.DEFAULT));
+        cluster.runSeconds(10);
+        timestamp = cluster.gateway.getPublishedTimestamp();
+        Snapshot second = acquireSnapshot();
+        cluster.gateway.holdSnapshot(second);
+        cluster.writeRow("accounts", 1, 500);
+        cluster.runSeconds(80);
+        assertThat(cluster.readRows(first, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
+        assertThat(getStatus().isRescalingHeld()).isTrue();
+
+        firstRelease.run();
+        cluster.runSeconds(2);
+
+        assertThat(workers)
+                .map(worker -> getStatus().findWorker(worker.getAddress()).state())
+                .containsOnly(WorkerClusterStatus.State.DRAINED);
+        assertThat(getStatus().isRescalingHeld()).isFalse();
+        assertThat(cluster.readRows(second, "accounts")).isEqualTo(Map.of(List.of(1L, 400L), 1L));
+    }
+
     /** The gateway is paused, so that a new leader hears from the workers first. */
     @ParameterizedTest
     @CsvSource({"false, 15", "true, 1"})

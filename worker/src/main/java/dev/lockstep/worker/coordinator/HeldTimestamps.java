@@ -1,5 +1,12 @@
 package dev.lockstep.worker.coordinator;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.List;
+import java.util.HashSet;
+import java.util.ArrayList;
+import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
@@ -14,10 +21,16 @@ final class HeldTimestamps {
     /** A gateway leases a held timestamp within this time, so a younger one needs no lease yet. */
     private static final long MAX_UNLEASED_AGE_MILLIS = StateStore.HISTORY_MILLIS - 20_000;
 
+    /** A timestamp is held for no longer than this. */
+    static final long MAX_WAIT_MILLIS = 600_000;
+
     private record Report(long timestamp, long expiryMillis) {}
 
     private final Clock clock;
     private final Map<Address, Report> reports = new HashMap<>();
+
+    /** Since when each replaced worker has stayed in its group. */
+    private final Map<Address, Long> waitStartMillis = new HashMap<>();
 
     HeldTimestamps(Clock clock) {
         this.clock = clock;
@@ -30,6 +43,43 @@ final class HeldTimestamps {
         } else {
             reports.put(gateway, new Report(timestamp, clock.getMonotonicMillis() + REPORT_VALIDITY_MILLIS));
         }
+    }
+
+    /** Returns {@code repaired} with a replaced replica of {@code serving} in each group that could otherwise not read the held timestamps. */
+    Layout keepRetainingReplicas(Layout serving, Layout repaired, WorkerHealth health) {
+        Predicate<Address> isRetaining = worker -> {
+            ReplicaStatus replica = health.findReplica(serving, worker);
+            return replica != null
+                    && replica.phase() == ReplicaStatus.Phase.RUNNING
+                    && !health.isStraggler(worker)
+                    && areRetainedBy(replica);
+        };
+        List<List<Address>> groups = new ArrayList<>(repaired.groups());
+        Set<Address> keptWorkers = new HashSet<>();
+        long nowMillis = clock.getMonotonicMillis();
+        for (int index = 0; index < groups.size(); index++) {
+            List<Address> group = groups.get(index);
+            Address leaving = serving.getReplicas(index).stream()
+                    .filter(worker -> !group.contains(worker) && repaired.findGroup(worker) < 0)
+                    .filter(isRetaining)
+                    .findFirst()
+                    .orElse(null);
+            // Until the failure timeout has passed, the gateways may have reported only to an earlier leader.
+            if (leaving == null || (health.hasObservedFailureTimeout() && group.stream().anyMatch(isRetaining))) {
+                continue;
+            }
+            keptWorkers.add(leaving);
+            if (nowMillis - waitStartMillis.computeIfAbsent(leaving, _ -> nowMillis) < MAX_WAIT_MILLIS) {
+                groups.set(index, Stream.concat(group.stream(), Stream.of(leaving)).toList());
+            }
+        }
+        waitStartMillis.keySet().retainAll(keptWorkers);
+        return repaired.withGroups(groups);
+    }
+
+    /** Returns whether the last {@link #keepRetainingReplicas} has kept a replica. */
+    boolean isKeepingReplica() {
+        return !waitStartMillis.isEmpty();
     }
 
     /** Returns whether {@code replica} has all held timestamps in its undo logs, and will keep them. */

@@ -31,8 +31,6 @@ final class Rescaler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Rescaler.class);
 
     private static final long RETIRING_MILLIS = 5_000;
-    /** A timestamp is held for no longer than this. */
-    private static final long MAX_HOLD_WAIT_MILLIS = 600_000;
     /** After this time another attempt measures the growth again, since rows may have been deleted. */
     private static final long GROWTH_VALIDITY_MILLIS = 600_000;
 
@@ -311,7 +309,7 @@ final class Rescaler {
             heldGeneration = pending.generation();
             heldSinceMillis = clock.getMonotonicMillis();
         }
-        return clock.getMonotonicMillis() - heldSinceMillis < MAX_HOLD_WAIT_MILLIS;
+        return clock.getMonotonicMillis() - heldSinceMillis < HeldTimestamps.MAX_WAIT_MILLIS;
     }
 
     boolean hasAwaitedHold(Layout pending) {

@@ -33,7 +33,7 @@ final class StatusBuilder {
     }
 
     /** @param isResponsive whether a worker reports to any pool; one that has moved stays in this pool's layout until it has a successor */
-    WorkerClusterStatus buildStatus(Rescaler rescaler, boolean isRemovable, Predicate<Address> isResponsive) {
+    WorkerClusterStatus buildStatus(Rescaler rescaler, HeldTimestamps heldTimestamps, boolean isRemovable, Predicate<Address> isResponsive) {
         Set<Address> addresses = new TreeSet<>(serving.getWorkers());
         addresses.removeIf(isResponsive);
         health.getResponsiveWorkers().forEach(worker -> addresses.add(worker.address()));
@@ -48,7 +48,7 @@ final class StatusBuilder {
                 describeViews(),
                 pending == null ? rescaler.getMissingLogBytes() : 0,
                 isRemovable,
-                pending != null && rescaler.hasAwaitedHold(pending));
+                heldTimestamps.isKeepingReplica() || (pending != null && rescaler.hasAwaitedHold(pending)));
     }
 
     WriteCapacity buildWriteCapacity() {

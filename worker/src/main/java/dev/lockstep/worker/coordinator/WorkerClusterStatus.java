@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param views the suspended and the most expensive views, summed over the groups that report them
  * @param rescalingMissingLogBytes the additional free space on each log node for which a due rescaling waits, or 0
  * @param isRemovable whether this is a pool that has no views, so that its last worker may be drained
- * @param isRescalingHeld whether the pending layout has caught up, and waits for the end of a read-only block or an export
+ * @param isRescalingHeld whether the pending layout or a worker's successor has caught up, and waits for the end of a read-only block or an export
  */
 public record WorkerClusterStatus(
         int groupCount,
