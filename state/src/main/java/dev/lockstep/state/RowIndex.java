@@ -30,7 +30,7 @@ public final class RowIndex {
     private final IntPredicate columnFilter;
     private final OrderedEntries entries;
 
-    /** By row id, the words of its entry, whose handles are retained. A row without an entry has no handles. */
+    /** By row id, the words of its entry, whose handles are retained. A row without an entry has NULLs, which every order accepts. */
     private final WordArray keysByRow;
 
     private final int keyWidth;
@@ -126,6 +126,9 @@ public final class RowIndex {
     public void extendIndex(int rowCount) {
         int newLimit = (int) Math.min(table.getStorage().getRowLimit(), (long) rowLimit + rowCount);
         keysByRow.ensureCapacity((long) newLimit * keyWidth);
+        for (long index = (long) rowLimit * keyWidth; index < (long) newLimit * keyWidth; index++) {
+            keysByRow.setWord(index, Words.NULL);
+        }
         addEntries(IntStream.range(rowLimit, newLimit));
         rowLimit = newLimit;
     }

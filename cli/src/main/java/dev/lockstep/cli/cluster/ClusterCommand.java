@@ -104,9 +104,8 @@ public final class ClusterCommand {
             return true;
         }
         if (status.isRescalingHeld()) {
-            System.err.println(
-                    "Waiting: the change of the group count takes effect when the READ ONLY blocks and exports"
-                            + " that precede it have ended, within 10 minutes.");
+            System.err.println("Waiting: the drain takes effect when the READ ONLY blocks and exports"
+                    + " that precede it have ended, within 10 minutes.");
             return true;
         }
         if (status.rescalingMissingLogBytes() > 0) {

@@ -1,18 +1,18 @@
 package dev.lockstep.worker.coordinator;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.List;
-import java.util.HashSet;
-import java.util.ArrayList;
-import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.status.ReplicaStatus;
+import dev.lockstep.worker.topology.Layout;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The oldest timestamp that each gateway keeps readable, as for a read-only block. Every request for the topology repeats it. */
 final class HeldTimestamps {
@@ -65,12 +65,14 @@ final class HeldTimestamps {
                     .findFirst()
                     .orElse(null);
             // Until the failure timeout has passed, the gateways may have reported only to an earlier leader.
-            if (leaving == null || (health.hasObservedFailureTimeout() && group.stream().anyMatch(isRetaining))) {
+            if (leaving == null
+                    || (health.hasObservedFailureTimeout() && group.stream().anyMatch(isRetaining))) {
                 continue;
             }
             keptWorkers.add(leaving);
             if (nowMillis - waitStartMillis.computeIfAbsent(leaving, _ -> nowMillis) < MAX_WAIT_MILLIS) {
-                groups.set(index, Stream.concat(group.stream(), Stream.of(leaving)).toList());
+                groups.set(
+                        index, Stream.concat(group.stream(), Stream.of(leaving)).toList());
             }
         }
         waitStartMillis.keySet().retainAll(keptWorkers);

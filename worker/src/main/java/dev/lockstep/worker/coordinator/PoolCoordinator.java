@@ -143,7 +143,10 @@ final class PoolCoordinator {
     WorkerClusterStatus getStatus() {
         return new StatusBuilder(topology, health)
                 .buildStatus(
-                        rescaler, heldTimestamps, !Pools.isDefault(pool) && !sequencer.hasViews(pool), cluster::hasResponsiveWorker);
+                        rescaler,
+                        heldTimestamps,
+                        !Pools.isDefault(pool) && !sequencer.hasViews(pool),
+                        cluster::hasResponsiveWorker);
     }
 
     Checkpoint findReplayBase(long timestamp) {
@@ -456,7 +459,8 @@ final class PoolCoordinator {
         if (GroupRepair.hasLostGroup(serving, health, topology)) {
             return rollBack(topology, "a replica group has stopped");
         }
-        Layout repaired = heldTimestamps.keepRetainingReplicas(serving, GroupRepair.repairGroups(topology, serving, health, configuration.replicaCount()), health);
+        Layout repaired = heldTimestamps.keepRetainingReplicas(
+                serving, GroupRepair.repairGroups(topology, serving, health, configuration.replicaCount()), health);
         if (!repaired.equals(serving)) {
             return topology.withLayouts(repaired, topology.pending(), topology.retiring());
         }

@@ -33,7 +33,8 @@ final class StatusBuilder {
     }
 
     /** @param isResponsive whether a worker reports to any pool; one that has moved stays in this pool's layout until it has a successor */
-    WorkerClusterStatus buildStatus(Rescaler rescaler, HeldTimestamps heldTimestamps, boolean isRemovable, Predicate<Address> isResponsive) {
+    WorkerClusterStatus buildStatus(
+            Rescaler rescaler, HeldTimestamps heldTimestamps, boolean isRemovable, Predicate<Address> isResponsive) {
         Set<Address> addresses = new TreeSet<>(serving.getWorkers());
         addresses.removeIf(isResponsive);
         health.getResponsiveWorkers().forEach(worker -> addresses.add(worker.address()));
