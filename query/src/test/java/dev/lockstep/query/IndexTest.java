@@ -200,4 +200,21 @@ final class IndexTest {
                     new RowScan.Result(List.of(remaining.remove()), remaining.isEmpty()));
         };
     }
+
+    @Test
+    void givesEachPrimaryKeyAUniqueNameOfAtMost63Bytes() {
+        String prefix = "t".repeat(58);
+        for (String name : List.of(prefix + "1", prefix + "2", "\u00e4".repeat(31), "rates")) {
+            runScript(session, "CREATE TABLE %s (id integer PRIMARY KEY)".formatted(name));
+        }
+        runScript(session, "CREATE TABLE rates_pkey (id integer)");
+
+        for (String query : List.of(
+                "SELECT conname FROM pg_constraint WHERE contype = 'p'",
+                "SELECT constraint_name FROM information_schema.table_constraints")) {
+            assertThat(runScript(session, query))
+                    .containsExactlyInAnyOrder(
+                            prefix + "_pkey", "t".repeat(57) + "_pkey1", "\u00e4".repeat(29) + "_pkey", "rates_pkey1");
+        }
+    }
 }

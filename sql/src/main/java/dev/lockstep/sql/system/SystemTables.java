@@ -64,6 +64,7 @@ final class SystemTables {
     }
 
     private static List<Field<CatalogRelation>> listRelationFields(Catalog catalog) {
+        Map<Integer, String> keyNames = PrimaryKeyNames.assignNames(catalog);
         return List.of(
                 new Field<>("oid", DataType.INTEGER, SystemTables::getOid),
                 new Field<>("name", DataType.TEXT, CatalogRelation::name),
@@ -89,7 +90,8 @@ final class SystemTables {
                         DataType.TEXT,
                         relation -> getKind(relation).equals("m")
                                 ? catalog.getPlacement(relation.id()).pool()
-                                : null));
+                                : null),
+                new Field<>("key_name", DataType.TEXT, relation -> keyNames.get(relation.id())));
     }
 
     private static final List<Field<Attribute>> COLUMN_FIELDS = List.of(

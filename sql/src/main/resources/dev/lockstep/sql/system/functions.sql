@@ -191,6 +191,3 @@ CREATE FUNCTION pg_size_pretty(size_bytes int8) RETURN CASE
     WHEN abs(size_bytes / 536870912) < 20479 THEN round(size_bytes / 1073741824.0) || ' GB'
     WHEN abs(size_bytes / 549755813888) < 20479 THEN round(size_bytes / 1099511627776.0) || ' TB'
     ELSE round(size_bytes / 1125899906842624.0) || ' PB' END;
-
--- The name of a table's primary key, which must be a valid identifier in a dump.
-CREATE FUNCTION lockstep.name_primary_key(table_name text) RETURN left(table_name, 58) || '_pkey';

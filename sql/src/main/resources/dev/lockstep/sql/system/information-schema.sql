@@ -30,9 +30,9 @@ JOIN lockstep.relations r ON r.oid = c.relation_oid AND r.kind <> 'm';
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS table_catalog, 'public' AS table_schema, relation_name AS table_name,
-    'public' AS constraint_schema, lockstep.name_primary_key(relation_name) AS constraint_name, name AS column_name,
+    'public' AS constraint_schema, r.key_name AS constraint_name, c.name AS column_name,
     key_ordinal AS ordinal_position, current_database() AS constraint_catalog
-FROM lockstep.columns WHERE key_ordinal > 0;
+FROM lockstep.columns c JOIN lockstep.relations r ON r.oid = c.relation_oid WHERE key_ordinal > 0;
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT table_catalog, table_schema, table_name, constraint_schema, constraint_name, 'PRIMARY KEY' AS constraint_type,

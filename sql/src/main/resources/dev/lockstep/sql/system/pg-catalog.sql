@@ -42,7 +42,7 @@ FROM (VALUES (2, 'heap', 't'), (403, 'btree', 'i'), (405, 'hash', 'i')) AS a (oi
 
 -- A primary key's index and constraint have one object id.
 CREATE VIEW lockstep.primary_keys AS
-SELECT (oid + 1000000000)::oid AS oid, oid::oid AS table_oid, lockstep.name_primary_key(name) AS name, name AS table_name, primary_key,
+SELECT (oid + 1000000000)::oid AS oid, oid::oid AS table_oid, key_name AS name, name AS table_name, primary_key,
     key_ordinals, cardinality(key_ordinals) AS column_count
 FROM lockstep.relations WHERE primary_key IS NOT NULL;
 
