@@ -55,6 +55,8 @@ record RecordSnapshotCheck(GatewayAccess cluster, TableDefinition table, SourceW
                     () -> writer.putPosition(GAP_PREFIX + snapshotId, 1));
         }
         if (firstId == null) {
+            // The table was empty, or the operator has accepted its rows.
+            state.takeOverPartialTables();
             writer.putPosition(FIRST_ID_NAME, snapshotId);
         }
     }

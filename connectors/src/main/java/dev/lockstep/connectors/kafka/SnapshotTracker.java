@@ -39,6 +39,9 @@ final class SnapshotTracker {
     /** 1 from a gap at incremental rows that may be newer than the stream, until the tables become available. */
     private static final String EARLY_ROWS_NAME = "snapshot has early rows";
 
+    /** 1 from an accepted gap in an incomplete snapshot, whose last rows may be among the lost records, until the tables become available. */
+    private static final String LOST_ROWS_NAME = "snapshot may lack rows";
+
     /** The ordinal is stored. */
     private enum Stage {
         UNKNOWN,
@@ -96,6 +99,14 @@ final class SnapshotTracker {
     void markEarlyRows() {
         positions.putPosition(EARLY_ROWS_NAME, 1);
         positions.putPosition(COMPLETE_NAME, 0);
+    }
+
+    /** Notes in the writer's open transaction that it accepts a gap. */
+    void markAcceptedGap() {
+        if (!isComplete()) {
+            positions.putPosition(LOST_ROWS_NAME, 1);
+            positions.writePositions();
+        }
     }
 
     boolean acceptsEarlyRows() {
@@ -179,7 +190,9 @@ final class SnapshotTracker {
             PartitionQueue commitQueue,
             Supplier<Map<TopicPartition, Long>> endOffsetsFetcher) {
         List<Stage> stages = listStages();
-        if (stages.contains(Stage.STARTED)
+        boolean hasLostEnd = positions.getPosition(LOST_ROWS_NAME) == 1
+                && positions.getPosition(NEXT_COMMIT_TIME_NAME) >= positions.getPosition(LAST_ROW_TIME_NAME);
+        if ((stages.contains(Stage.STARTED) && !hasLostEnd)
                 || (stages.contains(Stage.UNKNOWN) && !stages.contains(Stage.ALL_ENDED) && !hasTransaction)) {
             needsConfirmation = false;
             restartQuietInterval();
@@ -201,6 +214,7 @@ final class SnapshotTracker {
         if (hasEnded) {
             positions.putPosition(COMPLETE_NAME, 1L);
             positions.putPosition(EARLY_ROWS_NAME, 0);
+            positions.putPosition(LOST_ROWS_NAME, 0);
             isMarkedPartial = false;
             state.revealTables();
         }

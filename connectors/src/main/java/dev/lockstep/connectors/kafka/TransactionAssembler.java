@@ -211,6 +211,7 @@ final class TransactionAssembler implements RecordHandler {
     @Override
     public void endGap() {
         tablesByTopic.values().forEach(DebeziumWriter::markIncomplete);
+        snapshot.markAcceptedGap();
         if (OpenTransaction.hasSavedPart(positions)) {
             state.hideTables(PART_REASON, true);
         } else {

@@ -177,7 +177,7 @@ public final class SourceState {
 
     /**
      * Deletes the entries of the tables that dropped sources have left with a part of their rows, and returns the ids of those tables.
-     * The caller deletes their rows and hides them in the open transaction.
+     * In the open transaction, the caller deletes their rows unless the operator has accepted them.
      */
     public Set<Integer> takeOverPartialTables() {
         Catalog catalog = context.getCluster().fetchCatalog();

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,6 +140,27 @@ final class RecordGapTest {
 
         acceptGap("offset=0 is of a new snapshot");
         waitForIds("1", "2");
+    }
+
+    @Test
+    void takesOverATruncatedTableThatADroppedSourceHasLeftPartial() {
+        DebeziumHistory history = new DebeziumHistory(new Random(1), DebeziumHistory.LaterSnapshot.NONE);
+        try (ScriptedSource former = new ScriptedSource(Long.MAX_VALUE)) {
+            former.addRecords(history.records);
+            former.startAttempt();
+            former.fetchAllRecords();
+            former.execute(
+                    "DROP SOURCE $s; DROP TABLE %1$s; ALTER TABLE $s_a RENAME TO %1$s; CREATE TABLE $s_a (id int)"
+                            .formatted(name));
+        }
+        execute("TRUNCATE $t");
+        assertThatThrownBy(() -> CLUSTER.queryRows("TABLE " + name))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SOURCE_UNAVAILABLE);
+        setValues(0, formatEvent("r", 1, 10).replace("'id':1", "'id':1,'amount':5"));
+
+        createSource(DEBEZIUM_OPTIONS);
+
+        waitForIds("1|5");
     }
 
     /** Another partition's change can be read before the snapshot. */
