@@ -27,4 +27,19 @@ unexplained disconnect. The bound on revocations is unchanged, because it holds 
 **Check of the fix.** In an independent model-run test on real processes, with slow fsyncs, cut links and paused nodes, no HTTP or Java feed skipped or reordered an event, and 5 s after a cut a revoked or dropped user's
 stalled feed delivered only about 4 MB, the size of the socket buffers. The gateway's tests and `GatewayPartitionTest` still pass if the leader's probes are not counted, or if the login's quorum read counts towards its timeout.
 
-**Still open.** The bound of 5 s on a pause in publication is an expected failure again ([T402](T402-bound-on-a-publication-pause.md)).
+**Third fix.** The long pause was no rise in latency, but a needless election. A follower holds its response until its fsync ends, and the timeouts grow only after such an fsync. So the leader resigned 300 ms into the first one,
+and the election took five or more slow fsyncs. A follower now answers an append during an fsync of 50 ms to 6 s with a `SyncNotice`, which renews only its liveness. It acknowledges no entry and no quorum read, so safety does not depend on it.
+
+| Mean write and fsync, in simulation (5 seeds) | First pause before | First pause after | Longest later pause |
+|---|---|---|---|
+| 1.3 s | 7.8 to 19.4 s | 3.1 to 4.9 s | 5.0 s |
+| 2.6 s | 15.0 to 41.4 s | 6.4 to 9.9 s | 8.4 s |
+
+Counting the running fsync in the timeouts would not do, since the leader learns the followers' durations only from the responses that they hold back.
+
+**Cost.** A leader that reaches a majority only through a follower with a hung disk resigns after 6 s instead of 0.3 s.
+
+**Tests.** `SequencerFailureTest.keepsItsLeaderWhenEveryDiskBecomesSlow`, and `confirmsNothingAndResignsWhileItsFollowersDisksHang` for the notice's limits.
+
+**Still open.** The bound of 5 s on a pause is an expected failure ([T402](T402-bound-on-a-publication-pause.md)), and no safe fix exists. Output needs its record and then its seal on a majority's disks, and each can first wait for the fsync
+in progress. In that test, a single write and fsync takes up to 5.2 s.

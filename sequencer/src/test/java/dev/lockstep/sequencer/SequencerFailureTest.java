@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -114,6 +115,40 @@ class SequencerFailureTest {
         cluster.getLeaderMachine().kill();
 
         assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void keepsItsLeaderWhenEveryDiskBecomesSlow(int sequencerCount) {
+        TestCluster cluster = new TestCluster(1, sequencerCount, 3);
+        cluster.submitEntry(cluster.createEntry("producer", 1, 1, 0));
+        InputEntry entry = cluster.createEntry("producer", 2, 1, 0);
+        SequencerNode leader = cluster.getLeader();
+
+        cluster.sequencerMachines.forEach(machine -> machine.getDisk().setLatency(Duration.ofMillis(650)));
+        CompletableFuture<?> submission = cluster.client.submit(List.of(entry), 0);
+
+        for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
+            cluster.simulation.runFor(Duration.ofMillis(100));
+            assertThat(leader.isLeader()).as("the leadership at sample %d", sampleIndex).isTrue();
+        }
+        assertThat(submission).isCompleted();
+    }
+
+    @Test
+    void confirmsNothingAndResignsWhileItsFollowersDisksHang() {
+        TestCluster cluster = new TestCluster(1, 3);
+        InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+        SequencerNode leader = cluster.getLeader();
+        cluster.getFollowerMachines().forEach(machine -> machine.getDisk().setLatency(Duration.ofDays(1)));
+
+        CompletableFuture<?> submission = cluster.client.submit(List.of(entry), 0);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        CompletableFuture<?> read = cluster.client.getStrictTimestamp();
+        cluster.simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(List.of(submission, read)).noneMatch(CompletableFuture::isDone);
+        assertThat(leader.isLeader()).isFalse();
     }
 
     @Test

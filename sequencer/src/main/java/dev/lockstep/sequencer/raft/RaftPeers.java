@@ -27,6 +27,9 @@ import java.util.Map;
 final class RaftPeers implements Transport {
     private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 25;
 
+    /** No request has this flow control number, so a response with it renews only the follower's liveness. */
+    private static final long NO_FLOW_CONTROL_NUMBER = -1;
+
     private final Messenger messenger;
     private final RaftStorage storage;
     private final MemberSamples samples;
@@ -93,6 +96,12 @@ final class RaftPeers implements Transport {
         Member sender = new Member(senderIndex);
         samples.addSample(sender, envelope.wallMillis(), envelope.syncMillis());
         LeaderState leader = node.state().leaderState();
+        if (envelope.body() instanceof RaftProtocol.SyncNotice) {
+            if (leader != null && envelope.term() == node.state().term()) {
+                leader.getFollowerState(sender).responseReceived(NO_FLOW_CONTROL_NUMBER, node.getClock().millis());
+            }
+            return;
+        }
         if (leader != null
                 && envelope.body() instanceof AppendFailure
                 && envelope.term() == node.state().term()) {
@@ -111,6 +120,10 @@ final class RaftPeers implements Transport {
         }
         if (node.state().preCandidateState() != null && preVotes.claimRepeatedRequest(sender, envelope.body())) {
             sendWhenDurable(sender, node.state().term() + 1, new Candidacy(true, false, storage.getLastPosition()));
+        }
+        if (envelope.body() instanceof Append && RaftRuntime.isTolerablySlowSync(storage.getPendingWriteMillis())) {
+            // The timeouts grow only after a slow fsync, so the leader would resign during the first one.
+            sendEnvelope(sender, node.state().term(), new RaftProtocol.SyncNotice());
         }
         if (envelope.body() instanceof RaftProtocol.AppendSuccess) {
             sendUnsentEntries(node, sender);

@@ -54,6 +54,9 @@ final class RaftProtocol {
     /** Asks a member whose log ends at {@code position} to take over from the sender. */
     record Transfer(LogPosition position) implements Body {}
 
+    /** Tells the leader that the response to its append waits for an fsync. It acknowledges neither an entry nor a quorum read. */
+    record SyncNotice() implements Body {}
+
     /** A member's durable state. It {@code isStarting} until its log has reached its floor. */
     record ProbeResponse(GroupState group, int term, LogPosition position, boolean isRebuilding, boolean isStarting) {}
 

@@ -77,6 +77,11 @@ final class RaftRuntime implements RaftNodeExecutor {
                 });
     }
 
+    /** Returns whether an fsync of {@code durationMillis} exceeds the shortest tick, but not the longest timeout of a leader. */
+    static boolean isTolerablySlowSync(long durationMillis) {
+        return durationMillis > MIN_TICK_MILLIS && durationMillis < LEADER_TIMEOUT_TICKS * MAX_TICK_MILLIS;
+    }
+
     /** Returns the real time that a candidate has at least to collect its votes. */
     long getElectionTimeoutMillis() {
         return ELECTION_TIMEOUT_TICKS * getTickMillis();

@@ -86,6 +86,7 @@ final class RaftStorage {
     private long requiredSnapshotCount;
 
     private long syncMillis;
+    private long writeStartMillis;
 
     private RaftStorage(Environment environment, boolean hasPeers) {
         this.hasPeers = hasPeers;
@@ -154,6 +155,11 @@ final class RaftStorage {
     /** Returns the recent duration of a write and its fsync. */
     long getSyncMillis() {
         return syncMillis;
+    }
+
+    /** Returns for how long the current write of the log has run, or 0 if there is none or the disk is failing. */
+    long getPendingWriteMillis() {
+        return isWriting && !isFailing ? environment.getClock().getMonotonicMillis() - writeStartMillis : 0;
     }
 
     /** Returns whether a write has failed, and none of the log has succeeded since. */
@@ -342,11 +348,11 @@ final class RaftStorage {
         }
         isWriting = true;
         long writtenChangeCount = changeCount;
-        long startMillis = environment.getClock().getMonotonicMillis();
+        writeStartMillis = environment.getClock().getMonotonicMillis();
         CompletableFuture<Void> write = isRewriteNeeded ? rewriteLog() : extendLog();
         unwrittenFrames.clear();
         isRewriteNeeded = false;
-        environment.whenComplete(write, _ -> finishWrite(writtenChangeCount, startMillis), failure -> {
+        environment.whenComplete(write, _ -> finishWrite(writtenChangeCount), failure -> {
             isRewriteNeeded = true;
             hasLogWriteFailed = true;
             scheduleRetry(failure, () -> {
@@ -376,11 +382,11 @@ final class RaftStorage {
         return pieces.stream().mapToLong(ByteBuffer::remaining).sum();
     }
 
-    private void finishWrite(long writtenChangeCount, long startMillis) {
+    private void finishWrite(long writtenChangeCount) {
         isWriting = false;
         isFailing = false;
         hasLogWriteFailed = false;
-        syncMillis = (syncMillis + environment.getClock().getMonotonicMillis() - startMillis) / 2;
+        syncMillis = (syncMillis + environment.getClock().getMonotonicMillis() - writeStartMillis) / 2;
         durableChangeCount = writtenChangeCount;
         while (!waiters.isEmpty() && waiters.getFirst().changeCount() <= durableChangeCount) {
             waiters.removeFirst().action().run();
