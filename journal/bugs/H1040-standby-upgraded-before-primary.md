@@ -8,7 +8,6 @@
 
 **Fix.** `/health` and the queries' error name the cause and both remedies. `cluster start` waits 15 s for the import, and then returns with that message. A standby no longer plans the upgrade.
 
-**The views stay refused** until the primary's upgrade is imported or the standby is promoted. Serving those whose plan binds equally was rejected: a standby computes with the semantics that its log names, and only
-the primary's upgrade finds the views that those semantics or the old operators have made wrong.
+The views stay refused until the primary's upgrade is imported or the standby is promoted ([R1148](R1148-standby-awaits-upgrade-of-primary.md)).
 
 **Test.** `ReleasedStorageIT.startsAStandbyBeforeItsPrimaryIsUpgraded`.

@@ -22,6 +22,9 @@ A second model checked this argument against `RestartGate`, by reading, and it h
 a leader of a higher term, of which C hears nothing. A mark of a clean shutdown does not help, since a snapshot copies it. The witness rows are weaker than stated:
 a log node's disk may be old too, so a witnessed term would need quorums that overlap in two nodes, across changes of the log membership. None of these was built.
 
+**Failed attempt.** With a gate that accepts one answer of two, this bug's test passes. `SequencerFailureTest.keepsAnEntryWhoseSecondCopyIsRolledBack`, which is the second run, then loses its acknowledged entry: A and C form a history
+without it, and the client halts on meeting that. The attempt is undone.
+
 Five sequencers tolerate the case, and the deployment guide recommends them.
 
 **Test.** `SequencerFailureTest.commitsAfterARestartDuringAnotherMembersOutage` is expected to fail.

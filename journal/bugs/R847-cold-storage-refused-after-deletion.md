@@ -8,4 +8,7 @@
 
 Forgetting the claim when the log nodes run without the option was rejected, since one start with a mistake in the options would disable that check.
 
+A sound rule would forget it once all log nodes run without the option and lack no leased blob. Each would need a search of all leases for that, and the sequencers a guard against a node that starts with the option meanwhile.
+A mistake there offloads the only copy into an empty mount point, so it was not built for a case that takes one command.
+
 **Tests.** `ArchiveBindingTest.usesEmptiedColdStorageOnceItHasTheNamedObject` has the remedy, and `usesNewColdStorageAfterItWasTurnedOff` is expected to fail.

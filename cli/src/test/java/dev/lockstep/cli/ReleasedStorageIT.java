@@ -2,9 +2,11 @@ package dev.lockstep.cli;
 
 import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import dev.lockstep.testing.KnownBug;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,19 +75,33 @@ final class ReleasedStorageIT {
 
     @Test
     void startsAStandbyBeforeItsPrimaryIsUpgraded() throws Exception {
-        String target = "--data-directory " + directory.resolve("standby");
-
-        assertThat(command.run(
-                        "cluster start %s --standby-of %s --sequencers 1 --log-nodes 1 --workers 1 --gateways 1 --pool risk=1 --node-option threads=1"
-                                .formatted(target, directory.resolve("archive"))))
-                .contains("upgrade the primary, or promote this cluster");
+        assertThat(startStandby()).contains("upgrade the primary, or promote this cluster");
 
         Database database =
                 RunningCluster.attach(directory.resolve("standby"), command).getDatabase();
         assertThat(database.queryLong("SELECT count(*) FROM accounts")).isEqualTo(200);
         assertThatThrownBy(() -> database.execute("TABLE branch_totals")).hasMessageContaining("On a standby");
-        command.run("cluster promote --discard-after 1 " + target);
+        command.run("cluster promote --discard-after 1 --data-directory " + directory.resolve("standby"));
         verifyResults(database, "last", "");
+    }
+
+    @Test
+    @KnownBug(id = "R1148", failure = "(?s)the read of a view.*needs the upgrade of its primary")
+    void servesViewsInAStandbyBeforeItsPrimaryIsUpgraded() throws Exception {
+        startStandby();
+
+        Database database =
+                RunningCluster.attach(directory.resolve("standby"), command).getDatabase();
+        assertThatCode(() -> database.execute("TABLE branch_totals"))
+                .as("the read of a view")
+                .doesNotThrowAnyException();
+    }
+
+    private String startStandby() throws Exception {
+        return command.run(
+                ("cluster start --data-directory %1$s/standby --standby-of %1$s/archive --sequencers 1 --log-nodes 1 --workers 1"
+                                + " --gateways 1 --pool risk=1 --node-option threads=1")
+                        .formatted(directory));
     }
 
     private Database restoreCluster(String location) throws Exception {

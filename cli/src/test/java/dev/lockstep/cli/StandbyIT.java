@@ -152,6 +152,37 @@ final class StandbyIT {
                 .contains("serves only once it has an archive");
     }
 
+    @Test
+    @KnownBug(id = "R1071", failure = "the state of the new sink")
+    void runsSinkThatIsCreatedAgainAfterSwitchover() throws Exception {
+        Database database = startCluster("first", "--node-option archive=").getDatabase();
+        PostgresServer server = PostgresServer.getShared();
+        String databaseName = server.createDatabase();
+        Database sinkTarget = new Database(() -> server.connect(databaseName));
+        String creation =
+                "CREATE SINK reports FROM total INTO postgres WITH (host = '127.0.0.1', port = %d, database = '%s', user = postgres)"
+                        .formatted(server.getPort(), databaseName);
+        database.execute(
+                "CREATE TABLE postings (amount int PRIMARY KEY); CREATE MATERIALIZED VIEW total AS SELECT sum(amount) AS amount FROM postings");
+        database.execute(creation);
+        insertPosting(database, 1);
+        sinkTarget.waitForRows(TOTAL_QUERY, List.of("1"));
+        database.execute("DROP SINK reports");
+        waitUntil(() -> COMMAND.run("backup --verify " + directory.resolve("archive")));
+        COMMAND.run(formatCommand("demote", "first"));
+        COMMAND.run(formatCommand("promote", "first"));
+        insertPosting(database, 2);
+
+        database.execute(creation);
+
+        waitUntil(() -> assertThat(sinkTarget.queryLong(TOTAL_QUERY) == 3
+                        || database.queryLong("SELECT count(*) FROM lockstep.connectors WHERE state = 'paused'") == 1)
+                .isTrue());
+        assertThat(database.queryRows("SELECT state FROM lockstep.connectors"))
+                .as("the state of the new sink")
+                .doesNotContain("paused");
+    }
+
     /** Without the primary's secret, the promoted cluster cannot decrypt the sink's password, and so never connects. */
     @Test
     @KnownBug(id = "R197", failure = "the target after a write to the fenced primary")

@@ -1,6 +1,5 @@
 package dev.lockstep.sequencer;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,7 +130,9 @@ class SequencerFailureTest {
 
         for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
             cluster.simulation.runFor(Duration.ofMillis(100));
-            assertThat(leader.isLeader()).as("the leadership at sample %d", sampleIndex).isTrue();
+            assertThat(leader.isLeader())
+                    .as("the leadership at sample %d", sampleIndex)
+                    .isTrue();
         }
         assertThat(submission).isCompleted();
     }

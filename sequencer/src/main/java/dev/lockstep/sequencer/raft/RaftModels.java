@@ -139,7 +139,8 @@ final class RaftModels {
                         .setQuerySequenceNumber(round.queryNumber())
                         .setFlowControlSequenceNumber(round.flowControlNumber())
                         .build();
-            case RaftProtocol.SyncNotice _ -> throw new IllegalArgumentException("a SyncNotice is no message of MicroRaft");
+            case RaftProtocol.SyncNotice _ ->
+                throw new IllegalArgumentException("a SyncNotice is no message of MicroRaft");
             case Install install -> createInstall(sender, term, install);
             case ChunkRequest request -> createChunkRequest(sender, term, request);
             case Candidacy candidacy -> createCandidacy(sender, term, candidacy);

@@ -98,7 +98,9 @@ final class RaftPeers implements Transport {
         LeaderState leader = node.state().leaderState();
         if (envelope.body() instanceof RaftProtocol.SyncNotice) {
             if (leader != null && envelope.term() == node.state().term()) {
-                leader.getFollowerState(sender).responseReceived(NO_FLOW_CONTROL_NUMBER, node.getClock().millis());
+                leader.getFollowerState(sender)
+                        .responseReceived(
+                                NO_FLOW_CONTROL_NUMBER, node.getClock().millis());
             }
             return;
         }
