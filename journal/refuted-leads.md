@@ -10,7 +10,10 @@ Independent model-run tests listed these from reading the code or from one obser
 | A restarted worker gets no shards for over 70 s | A replaced straggler gets none for 10 minutes ([workers](../docs/workers.md)) | The tester's reading; not run again |
 | A `WITH HOLD` cursor gets `57P03` after 80 s without a fetch | A scan keeps its timestamp for 30 s after each page ([storage](../docs/storage.md#reading-the-past)), and then fails instead of returning other rows | Documented |
 | `CREATE SNAPSHOT s; COMMIT; SELECT 1/0` in one simple query gets `22012` | The client has received the result of the `COMMIT`, as after `INSERT ...; COMMIT` in PostgreSQL. HTTP and Java get no earlier results, and so get `40003`. The manual now says so | `FailureAfterCommitTest.countsASnapshotCommandAsACommit` |
-| `RandomQueryTest` fails at seed 513: an ad hoc query returns a row where PostgreSQL divides by zero | The row is right, and the failing one is the fifth under `LIMIT 2`, which an index does not reach. SQL leaves that open, and PostgreSQL skips it too if it reads in order. Scanning instead would slow every such query with a cast or a pattern | The test now accepts, for this one form, the result of PostgreSQL's evaluation in order, which still fails for a row within the limit |
+| An `UPDATE` of 3 million one-row chunks never ends | It took 41 s for 3 of 6 million indexed chunks on a heap of 256 MB | A run |
+| A Kafka sink continues without a snapshot if its progress topic loses only idle records | The views did not change in them, so the data topic is right | Reading |
+| A `float` of Connect's JSON reaches `double precision` by its shortest text | That text is the record's value, and denotes the same `float` | Reading |
+| `RandomMigrationTest` fails at seeds 7075 and 7090, of 150 from 7000 on | A `numeric(9,2)` default of `'2'` becomes `2.00` in `text`, and `2` in PostgreSQL | A [documented difference](../docs/schema-changes.md) |
 | `--replace` waits if two of three sequencers are gone | No majority remains, which is beyond the failure model | Documented |
 | Full log disks discard the write outcomes that a table's replay or a gateway needs, so an aborted write could appear | Outcomes go only after the default retention of 10 minutes, at which a checkpoint ends them too. A read of discarded ones gets `cursor_expired`, never an empty list. A replay then stays `unavailable`, and a gateway reports `outcome_unknown` | `WriteOutcomeRetentionTest`; reading of `ShardReplay` and `WriteOutcomes` |
 | Memory pressure frees a dropped table early, which ends its `AS OF` within the window | The shard then answers `timestamp_compacted`, and the gateway has the table replayed from a checkpoint | On a real cluster, dropping 5,000 views advanced the same drop horizon. Two dropped tables, one keyless, were then replayed and had the right rows. Not run with an exhausted memory budget |
