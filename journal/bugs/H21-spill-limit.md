@@ -26,6 +26,17 @@ Freeing them sooner needs a reference from every accumulator and buffer that may
 | Below an inner or a left join | Suspended | Suspended |
 
 Below a join, the text is a key of a hashed `Combine` and then passes an exchange, which both buffer it. The attempt was not kept: it helps one shape, and is safe only if every lookup in the pool
-also protects the value that it finds, since an operator downstream can compute the same text and hold its handle. A mistake there is a wrong answer in place of a suspension. Returning the memory of deleted rows has had no attempt in code.
+also protects the value that it finds, since an operator downstream can compute the same text and hold its handle. A mistake there is a wrong answer in place of a suspension.
+
+**An attempt to return the memory of deleted rows** freed a table's last regions of 262,144 ids once they had no row and the undo log was empty. A table of 2 million rows took 99 MB:
+
+| 90% of the rows are deleted | After 70 s, MB |
+|---|---|
+| The newest | 42 |
+| The newest, and one row is written each second | 99 |
+| The oldest, as by a retention | 99 |
+| Nine of every ten | 99 |
+
+It was not kept: it helps only an idle table that has lost its newest rows, and the expected failure, which is such a table, still failed. Any other case needs rows to move, and so their ids in undo logs, expiry queues, indexes and joins.
 
 **Tests.** `RemovedRowsTest`, `TemporaryValuesTest`, `SpillLimitIT`.

@@ -36,8 +36,12 @@ while it is marked. The cluster grows onto the other new workers, and tries the 
 - An undersized worker without a successor. Neighbors take the first copy of each message, so a replica must compute every view. The only alternative is to suspend a view that its peer can compute, which
   the documents rule out. The same holds for draining its last adequate peer, and for making it a group's only replica.
   Expected failures in `UndersizedWorkerTest`: `keepsTwoReplicasWithoutASpare`, `drainsTheLastWorkerThatComputesTheViewWithoutASuccessor` and `growsOntoItWithOneReplica`.
+  An attempt let a worker whose failure was rejected raise `max_operator_heap` from 40% to 80% of its heap. On real processes, with heaps of 256 MB and 1 GB and repeated transactions of 45 MB of output,
+  the small worker gave up its replica once and then ended with an `OutOfMemoryError`. The limit is no mere margin, so that was not kept.
 - A layout that is slower than the input could take over only by stalling the output or refusing writes for as long as it serves, which is worse than the old layout serving on. Expected failure:
   `InterruptedRescalingTest.finishesWithWorkersThatAreSlowerThanTheInput`. Spacing the timestamps during the attempt was tried in that test. At 240 ms, within the promise of an event every 250 ms,
   the growth had not ended after 400 s. At 1 s it ended after 14 s, and both new workers were stragglers 90 s later. Neither was kept.
+- Two layouts that together exceed a worker's heap (`SharedHeapBudgetTest.keepsThePendingLayout`). An attempt let a worker's layouts take turns, so that only one is within a step. That test then passed, at a longest stall of 121 ms
+  instead of 42. But a pause of the added worker stalled the serving layout for 10 s instead of 42 ms, and with several serving groups two workers could each wait for the other's layout. It was not kept.
 
 **Tests.** `FinalityTest.finishesDrainWhileAViewOverTheLimitIsRebuilt`, `InterruptedRescalingTest`, and `LongRescalingTest` for the blobs of an attempt that exceeds the retention. For the simulation, see [T1](T1-simulation-exempts-limited-view.md).

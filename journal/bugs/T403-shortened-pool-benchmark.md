@@ -5,5 +5,8 @@ a run at scale 1 had suspended a view of the default pool.
 
 **Change.** The script has its first durations again. It passes at scale 0.01 with 50 subscribers on a busy machine.
 
+**A full disk alone does not suspend a view.** At scale 0.02, with a memory budget of 128 MB for each worker, another file took all free space of the cluster's one disk for 45 s while the pool revalued.
+Writes waited for that long, no view was suspended, and all checks passed. The suspension at scale 1 may need its larger timestamps.
+
 **Still open.** It has not been run at scale 1, which needs an idle 32-core machine with over 80 GB of free disk. So the cause of that suspension is [still unknown](../pools.md#remaining).
-It has no expected-to-fail test, because no failure is known that one could assert.
+It has no expected-to-fail test, because no failure is known that one could assert: it is a missing measurement, and no known defect.
