@@ -17,7 +17,7 @@ of those keys, or a scanning statement selects one of those rows.
 A table without a primary key has no undo log by row, but its chunks have versions. The gateway reads the chunks that were appended or replaced since its check, as they were then and as they are now.
 A `DELETE` of 1.9 million rows with a `CREATE VIEW`, beside 50 inserts a second, failed on a cluster before that, and committed in 10 s after it.
 
-**Cost.** One or two more reads in each repeated pause.
+**Cost.** One more read in each repeated pause.
 
 **Still open.** A shard lists at most 32,768 keys, because it does so between two steps. A replaced chunk also has its unchanged rows, one of which the write may select. Both repeat the whole check.
 Listing more keys moves the bound only to what the gateway can read in one pause. A migration's usual write, an `UPDATE` of all rows, conflicts with each concurrent change anyway. That needs writers that wait for a lock on the table,

@@ -245,6 +245,11 @@ final class PendingCatalogTest {
                 RowScan.Result pages = ((RowScan) result).fetchPages().join();
                 runScript(other, concurrentScript);
                 return (RowScan) () -> CompletableFuture.completedFuture(pages);
+            } else if (method.getName().equals("openScan")
+                    && arguments[1] instanceof ReadRequest request
+                    && request.changedAfter() == request.timestamp()) {
+                // A replica that has reached only the request's timestamp knows no later change.
+                return (RowScan) () -> CompletableFuture.completedFuture(new RowScan.Result(List.of(), true));
             }
             return result;
         });

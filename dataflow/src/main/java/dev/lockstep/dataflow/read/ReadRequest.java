@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsFailingRows whether a row for which the filter fails is returned, instead of failing the read
  * @param changedAfter unless 0, only a keyed table's rows that have changed after this timestamp are read, as they were then and as they are at
  *     {@code timestamp}. If they do not fit one page, or are no longer known, the read fails with LIMIT_EXCEEDED. Of a table without a primary key,
- *     the chunks that have changed after it are read, as of {@code timestamp} only.
+ *     both versions of the chunks that have changed are read, in any number of pages.
  * @param sharedTimestamp unless 0, the unchanged runs that checkpoints wrote up to this timestamp of a table without a primary key are returned as
  *     {@link SharedRun}s, unfiltered
  * @param reduction unless null, the pages may have other rows with the same effect

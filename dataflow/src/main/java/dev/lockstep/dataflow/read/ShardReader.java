@@ -23,6 +23,7 @@ import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.chunk.ChunkScan;
 import dev.lockstep.state.chunk.ColumnBounds;
 import java.util.ArrayList;
@@ -442,14 +443,30 @@ public final class ShardReader {
         if (request.changedAfter() < store.getHorizon()) {
             throw createUnlistedChangesError(table, request);
         }
-        return readChunks(
-                table,
-                table.getLog().selectChangedChunks(request.changedAfter()),
-                request,
-                page,
-                _ -> true,
-                page.getNeededColumns()::get,
-                rows -> rows);
+        ChunkLog log = table.getLog();
+        long earlier = request.changedAfter();
+        Batch rows = new Batch(table.getDefinition().columns().size());
+        for (long position = log.seekChangedChunk(request.position(), earlier);
+                position < table.getPositionLimitAt(request.timestamp());
+                position = log.seekChangedChunk(position + 1, earlier)) {
+            boolean isChanged = log.hasChangedAfter(position, earlier);
+            boolean isReplaced = isChanged && position < table.getPositionLimitAt(earlier);
+            if (page.isFull()
+                    || (isReplaced && !prefetchChunk(table, log, position, earlier))
+                    || (isChanged && !prefetchChunk(table, log, position, request.timestamp()))) {
+                return position;
+            }
+            rows.clear();
+            if (isReplaced) {
+                table.readChunk(position, earlier, page.getNeededColumns()::get, rows);
+            }
+            if (isChanged) {
+                table.readChunk(position, request.timestamp(), page.getNeededColumns()::get, rows);
+            }
+            page.countExaminedRows(CHUNK_COST_IN_ROWS + rows.getRowCount());
+            page.tryAddRows(rows, Long.MAX_VALUE);
+        }
+        return ReadPage.END;
     }
 
     private static LockstepException createUnlistedChangesError(BaseTable table, ReadRequest request) {

@@ -227,7 +227,7 @@ final class OutcomePredictor implements AutoCloseable {
         try {
             return workLimit.runEvaluation(waiter, table, () -> {
                 createStoredRows(state).readChangedRows(evaluatedTimestamp, snapshot, (rows, pool) -> {
-                    isAffected.compareAndSet(false, overlay.dependsOnRows(rows, pool));
+                    isAffected.set(overlay.dependsOnRows(rows, pool));
                     return !isAffected.get();
                 });
                 return !isAffected.get();

@@ -119,13 +119,9 @@ final class SnapshotRows implements StoredRows {
         return 0;
     }
 
-    /** Passes on both versions of at least the rows that differ between {@code earlierTimestamp} and {@code snapshot}, which have one catalog; see {@link ReadRequest#changedAfter}. */
+    /** Passes on both versions of at least the rows that differ between {@code earlierTimestamp} and {@code snapshot}; see {@link ReadRequest#changedAfter}. */
     void readChangedRows(long earlierTimestamp, Snapshot snapshot, RowConsumer consumer) {
         readRowsAt(snapshot, Expressions.TRUE, null, earlierTimestamp, consumer);
-        if (!table.hasPrimaryKey()) {
-            Snapshot earlier = new Snapshot(earlierTimestamp, snapshot.catalog());
-            readRowsAt(earlier, Expressions.TRUE, null, earlierTimestamp, consumer);
-        }
     }
 
     /** Passes on rows that have their key, and NULL elsewhere unless {@link #readsValues}. Only those that one of the {@code predicates} selects may be changed. */

@@ -232,30 +232,15 @@ public final class ChunkLog implements ChunkScan {
                 }));
     }
 
-    /** Returns a scan in which only the chunks have rows that were appended or replaced after a readable timestamp. It is valid during this step. */
-    public ChunkScan selectChangedChunks(long earlierTimestamp) {
-        long firstAppended = getSequenceLimitAt(earlierTimestamp);
-        return new ChunkScan() {
-            @Override
-            public long seekChunk(long sequence, Predicate<ColumnBounds> mayMatch) {
-                return Math.min(Math.max(sequence, firstAppended), versionedSequences.findCeiling(sequence));
-            }
+    /** Returns the first sequence number from {@code sequence} on for which {@link #hasChangedAfter} may hold. It may be beyond the log's end. */
+    public long seekChangedChunk(long sequence, long timestamp) {
+        return Math.min(Math.max(sequence, getSequenceLimitAt(timestamp)), versionedSequences.findCeiling(sequence));
+    }
 
-            @Override
-            public boolean prefetchChunk(long sequence, long timestamp) {
-                return !isChanged(sequence) || ChunkLog.this.prefetchChunk(sequence, timestamp);
-            }
-
-            @Override
-            public Chunk read(long sequence, long timestamp) {
-                return isChanged(sequence) ? ChunkLog.this.read(sequence, timestamp) : Chunk.EMPTY;
-            }
-
-            private boolean isChanged(long sequence) {
-                long address = addresses.getAddress(sequence);
-                return sequence >= firstAppended || versions.findVersion(address, earlierTimestamp) != address;
-            }
-        };
+    /** Returns whether a chunk was appended or replaced after a readable timestamp. */
+    public boolean hasChangedAfter(long sequence, long timestamp) {
+        long address = addresses.getAddress(sequence);
+        return sequence >= getSequenceLimitAt(timestamp) || versions.findVersion(address, timestamp) != address;
     }
 
     private List<SequenceSet> listChangedSequences() {
