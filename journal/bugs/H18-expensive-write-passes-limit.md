@@ -31,5 +31,6 @@ Still open: a pattern's cost is not a function of its length. Only the matcher's
 `refusesManyScansOfALargeTableWhateverTheyMatch`; `metersAgainAStatementThatAConcurrentTextMakesExpensive`. `refusesAStatementThatAConcurrentPatternMakesExpensive` is an expected failure.
 
 **Why the rest stays open.** An estimate from a pattern's repetition counts would catch the test's race, but not its kind: under a constant pattern, texts of equal length differ as much, by whether they
-fail at once or late. A digest of the rows would catch all, but then no such statement would commit on a table that is being written. A sum of the matcher's steps is exact only if each replica evaluates the same calls,
+fail at once or late. On 2,000 characters, the constant `b(.{0,200}){0,9}z` took 0.09 ms for a text of `a` and 73 ms for one of `b`, whereas reducing its counts to 1 gave 0.5 ms.
+A digest of the rows would catch all, but then no such statement would commit on a table that is being written. A sum of the matcher's steps is exact only if each replica evaluates the same calls,
 which call caches and prescans do not promise, and a vote that differs between replicas would lose data.
