@@ -7,4 +7,7 @@
 **Not fixed.** By reasoning, a merge by LSN would order the truncation. But it must wait for partitions that may have no change, and a replay repeats the truncation in any partition, after later rows of the others.
 A mistake there deletes rows silently, whereas the stop loses none.
 
+**Considered again.** [W1073](W1073-resumed-keyless-transaction.md) merges such a transaction's changes by their record timestamps, which would order a truncation too. But a clock that steps back between
+the truncation and a later row would then delete that row silently. A merge by LSN alone does so when a first replay has brought a lost truncation, behind later rows of the original.
+
 **Test.** `DebeziumReplayTest.appliesATruncationInTheFirstTransactionAfterARestart`, an expected failure.

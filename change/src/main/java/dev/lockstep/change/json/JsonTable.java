@@ -1,5 +1,7 @@
 package dev.lockstep.change.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
@@ -13,6 +15,9 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.text.TextOutput;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.CharBuffer;
 import java.util.HashMap;
 import java.util.Locale;
@@ -23,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts the JSON values of one table's columns and puts them into a {@link ChangeDraft}. */
 public final class JsonTable {
     private static final int MAX_MESSAGE_VALUE_LENGTH = 100;
+    private static final int EXACT_DOUBLE_DIGITS = 15;
     private static final Pattern NONZERO_TIME = Pattern.compile("[T ](?=\\d\\d?:)[0:.]*+[1-9]");
 
     public final ChangeDraft draft;
@@ -47,7 +53,7 @@ public final class JsonTable {
         }
     }
 
-    /** Refuses each later value that its column would round: a number with more decimal places, or a date with a time. */
+    /** Refuses each later value that its column would round: a number with more digits, a date with a time, or a text with more spaces. */
     public void requireExactValues() {
         requiresExactValues = true;
     }
@@ -106,7 +112,9 @@ public final class JsonTable {
                     type.scale());
         }
         if (requiresExactValues
-                && (isRounded(word, type, text, offset, length) || hasDiscardedTime(type, text, offset, length))) {
+                && (isRounded(word, type, text, offset, length)
+                        || hasDiscardedTime(type, text, offset, length)
+                        || isShortened(word, type, token, text, offset, length))) {
             throw LockstepException.format(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "type %s would round it; drop the source, alter the column's type, and create the source with"
@@ -137,6 +145,26 @@ public final class JsonTable {
     private static boolean hasDiscardedTime(DataType type, char[] text, int offset, int length) {
         return type.kind() == TypeKind.DATE
                 && NONZERO_TIME.matcher(CharBuffer.wrap(text, offset, length)).find();
+    }
+
+    /** Finds a varchar without its trailing spaces, and a decimal or integer that a double lacks digits of. Other tokens are doubles already. */
+    private boolean isShortened(long word, DataType type, JsonToken token, char[] text, int offset, int length) {
+        if (type.kind() == TypeKind.VARCHAR) {
+            return length > 0
+                    && text[offset + length - 1] == ' '
+                    && TextOutput.format(word, type, pool).length() < length;
+        }
+        if (type.kind() != TypeKind.DOUBLE || token == JsonToken.VALUE_NUMBER_FLOAT || length <= EXACT_DOUBLE_DIGITS) {
+            return false;
+        }
+        double value = (Double) requireNonNull(Values.toObject(word, type, pool));
+        if (!Double.isFinite(value)) {
+            return false;
+        }
+        BigDecimal decimal =
+                Values.toBigDecimal(parseText(DataType.NUMERIC, text, offset, length), DataType.NUMERIC, pool);
+        return decimal.compareTo(BigDecimal.valueOf(value)) != 0
+                && decimal.compareTo(new BigDecimal(value).round(new MathContext(decimal.precision()))) != 0;
     }
 
     private boolean isRounded(long word, DataType type, char[] text, int offset, int length) {

@@ -210,10 +210,7 @@ final class PartitionCursor {
         if (endOffset > requiredOffset && compaction.mayHaveRemovedTombstones()) {
             throw new GapException(Reason.TOMBSTONES_COMPACTED, partition);
         }
-        if (!isDryRun
-                && compaction.isAllowed()
-                && endOffset > getNextOffset()
-                && fetchedEndOffset > getSupersedingEnd()) {
+        if (!isDryRun && endOffset > getNextOffset() && fetchedEndOffset > getSupersedingEnd()) {
             positions.commitTransaction(supersedingEndName, fetchedEndOffset);
         }
         isVerified = true;

@@ -296,6 +296,7 @@ final class TopicReader {
 
     /** Applies the records that have arrived. While the source is at a malformed record, no other partition moves. */
     void applyRecords() {
+        compaction.refreshRetention();
         Collection<PartitionCursor> readCursors = isAtMalformedRecord()
                 ? cursors.values().stream()
                         .filter(PartitionCursor::isAtMalformedRecord)

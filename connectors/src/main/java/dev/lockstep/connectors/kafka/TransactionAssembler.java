@@ -348,21 +348,43 @@ final class TransactionAssembler implements RecordHandler {
 
     /** A key's changes share a partition, so applying each partition's in order, repetitions included, gives the same rows. */
     private boolean applyResumedChanges(Commit commit, ResumedTransaction resumed) {
-        for (PartitionQueue queue : tableQueues.values()) {
-            for (Change next = findNextChange(queue);
-                    next != null && next.transactionId() == commit.transactionId();
-                    next = findNextChange(queue)) {
-                if (next.change().operation() == DebeziumChange.Operation.TRUNCATE
-                        && tableQueues.get(queue.getTopic()).size() > 1) {
-                    throw queue.createError(
-                            "Debezium has restarted in transaction %d, so its truncation has no order among the records of other partitions; take a new snapshot"
-                                    .formatted(commit.transactionId()));
+        boolean hasProgress;
+        do {
+            hasProgress = false;
+            for (PartitionQueue queue : tableQueues.values()) {
+                while (applyResumedChange(queue, commit, resumed)) {
+                    hasProgress = true;
                 }
-                applyChange(queue, next, commit);
-                resumed.addChange(queue, next);
+            }
+        } while (hasProgress);
+        return resumed.isComplete(tableQueues.values());
+    }
+
+    /** Applies or passes the next change of queue if that is of commit and due, and returns whether it has. */
+    private boolean applyResumedChange(PartitionQueue queue, Commit commit, ResumedTransaction resumed) {
+        Change next = findNextChange(queue);
+        if (next == null || next.transactionId() != commit.transactionId()) {
+            return false;
+        }
+        List<PartitionQueue> queues = tableQueues.get(queue.getTopic());
+        boolean needsMerge = next.change().recordKey() == null && queues.size() > 1;
+        if (needsMerge) {
+            if (next.change().operation() == DebeziumChange.Operation.TRUNCATE) {
+                throw queue.createError(
+                        "Debezium has restarted in transaction %d, so its truncation has no order among the records of other partitions; take a new snapshot"
+                                .formatted(commit.transactionId()));
+            } else if (resumed.isRepeated(queue.getTopic(), next)) {
+                removeEvent(queue);
+                return true;
+            }
+            queues.forEach(this::findNextChange);
+            if (!resumed.isDue(next, queues)) {
+                return false;
             }
         }
-        return resumed.isComplete(tableQueues.values());
+        applyChange(queue, next, commit);
+        resumed.addChange(queue, next, needsMerge);
+        return true;
     }
 
     private boolean applyTableChanges(OpenTransaction open, String topic, long expectedCount) {

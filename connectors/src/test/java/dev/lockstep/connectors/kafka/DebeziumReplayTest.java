@@ -255,6 +255,35 @@ final class DebeziumReplayTest {
         }
     }
 
+    /** Debezium restarts after the second of four updates of one row, and numbers the others from 1. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void ordersTheChangesWithoutAKeyInTheFirstTransactionAfterARestart(int changeCount) {
+        KafkaRecord first =
+                new KafkaRecord(PARTITION, 1, null, createChange(1, "u", 0).value());
+        try (ScriptedSource source = startSource(List.of(first, createCommit(1, 1)))) {
+            List<KafkaRecord> records = new ArrayList<>();
+            for (int index = 1; index <= changeCount; index++) {
+                String value = createChange(2, "u", 0)
+                        .value()
+                        .replace("\"amount\":2", "\"amount\":" + (10 + index))
+                        .replace("\"lsn\":20", "\"lsn\":" + (10 + index))
+                        .replace("order\":1", "order\":" + (2 - index % 2));
+                records.add(new KafkaRecord(new TopicPartition("p.s.a", index % 2), index <= 2 ? 2 : 4, null, value));
+            }
+            KafkaRecord commit = createCommit(2, changeCount - 2);
+            records.add(new KafkaRecord(
+                    commit.partition(), 3, null, createCommit(1, 0).value()));
+            records.add(
+                    new KafkaRecord(commit.partition(), 4, null, commit.value().replace("count\":1", "count\":2")));
+            source.addRecords(records);
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|" + (10 + changeCount));
+        }
+    }
+
     /** Returns an id to which the default partitioner gives oldIndex of two partitions, and newIndex of three. */
     private static int findId(int oldIndex, int newIndex) {
         return IntStream.range(1, 1000)

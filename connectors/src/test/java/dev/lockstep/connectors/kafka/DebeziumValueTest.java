@@ -52,7 +52,8 @@ final class DebeziumValueTest {
                         CREATE TABLE %1$s (id int PRIMARY KEY);
                         CREATE SOURCE %1$s FROM kafka INTO %1$s WITH (bootstrap_servers = '127.0.0.1:%2$d', topic = t, format = json,
                             envelope = debezium, atomicity = record)""".formatted(name, broker.getPort())))
-                .hasMessageContainingAll("skipped.operations=none", "publish_via_partition_root");
+                .hasMessageContainingAll(
+                        "skipped.operations=none", "publish_via_partition_root", "detaching a partition");
     }
 
     @Test
@@ -188,6 +189,7 @@ final class DebeziumValueTest {
         createSource(
                 "(id int PRIMARY KEY, amount int, body text NOT NULL, is_new bool DEFAULT (now() > '2020-01-01'))",
                 events.toArray(String[]::new));
+        CLUSTER.execute("ALTER SOURCE %s SET (local_columns = is_new)".formatted(name));
         waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT id, amount, is_new FROM " + name))
                 .containsExactlyInAnyOrder("1|3|t", "2|2|t"));
         assertThatThrownBy(() -> CLUSTER.queryRows("SELECT body FROM " + name))
@@ -204,7 +206,7 @@ final class DebeziumValueTest {
         createSource("(id int PRIMARY KEY, body text DEFAULT 'none')", "junk", "{'op':'c','after':{'id':1}}");
         waitForError("offset=0");
         CLUSTER.execute("ALTER SOURCE %s SET (on_error = reject)".formatted(name));
-        waitForError("local_columns = 'body'");
+        waitForError("local_columns = 'sent, body'");
 
         CLUSTER.execute("ALTER SOURCE %s SET (local_columns = 'body')".formatted(name));
 
@@ -356,6 +358,42 @@ final class DebeziumValueTest {
     }
 
     @Test
+    void stopsAtASnapshotWithoutColumnsUntilTheyAreListedAsLocal() {
+        createSource("(id int PRIMARY KEY, body text, note text)", "{'op':'r','after':{'id':1}}");
+        waitForError("local_columns = 'sent, body, note'");
+
+        CLUSTER.execute("ALTER SOURCE %s SET (local_columns = 'sent, body, note')".formatted(name));
+
+        waitForRows("1|null|null");
+    }
+
+    /** The second record is of another partition, and precedes the upstream's key. */
+    @Test
+    void stopsAtARecordWithoutAKeyAfterOneWithAKey() {
+        String event = "at 0 for %s {'op':'c','after':{'id':%d,'amount':%d},'source':{'ts_ms':%3$d}}";
+        createSource(
+                "(id int PRIMARY KEY, amount int)",
+                event.formatted("{'id':1}", 1, 20),
+                event.formatted("none", 2, 10),
+                event.formatted("none", 1, 30));
+
+        waitForError("dropped its primary key");
+        waitForRows("1|20", "2|10");
+    }
+
+    /** The upstream has dropped the partition of row 1 before its insert. */
+    @Test
+    @KnownBug(id = "W1069", failure = "the rows after the dropped partition")
+    void neverKeepsTheRowsOfADroppedPartition() {
+        createSource("(id int PRIMARY KEY)", "{'op':'r','after':{'id':1}}", "{'op':'c','after':{'id':2}}", "junk");
+
+        waitForError("malformed");
+        assertThat(CLUSTER.queryRows("TABLE " + name))
+                .as("the rows after the dropped partition")
+                .isNotIn(List.of("1", "2"), List.of("2", "1"));
+    }
+
+    @Test
     void continuesIfTheTableGetsAColumnBeforeTheUpstream() {
         createSource("(id int PRIMARY KEY)", "{'op':'c','after':{'id':1}}");
         waitForRows("1");
@@ -373,6 +411,9 @@ final class DebeziumValueTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             numeric(9,2) | '1.2300'               | 1.23       | '1.2345'
             numeric(9,2) | 123e-2                 | 1.23       | 1e-3
+            varchar(3)   | 'a b'                  | a b        | 'abc '
+            float8       | '1.2500000000000000'   | 1.25       | '1.25000000000000001'
+            float8       | '0.10000000000000000'  | 0.1        | 9007199254740993
             date         | '2027-01-04T00:00:00Z' | 2027-01-04 | '2027-01-04T00:00:00.5Z'
             """)
     void stopsAtAValueThatItsColumnWouldRound(

@@ -57,6 +57,41 @@ final class RecordGapTest {
     }
 
     @Test
+    void passesNoCompactedOffsetsBecauseTheRetentionWasRaisedLater() {
+        broker.setTombstoneRetention(Duration.ZERO);
+        setValues(0, "{'id':1}");
+        createSource("allow_compaction = true");
+        waitForIds("1");
+        execute("ALTER SOURCE $t SET (security_protocol = ssl, sslrootcert = '/absent.pem')");
+        waitUntil(() -> assertThat(queryStatus()).matches("(retrying|failed).*"));
+        setValues(0, "{'id':1}", FakeBroker.COMPACTED, "{'id':2}");
+        broker.setTombstoneRetention(Duration.ofDays(1));
+
+        execute("ALTER SOURCE $t RESET (security_protocol, sslrootcert)");
+
+        acceptGap("unread tombstones");
+        waitForIds("1", "2");
+    }
+
+    @Test
+    void keepsNoUnchangedValueAfterAnAcceptedCompaction() {
+        execute("ALTER TABLE $t ADD COLUMN body text");
+        setValues(
+                0,
+                "{'op':'c','after':{'id':1,'body':'old'}}",
+                FakeBroker.COMPACTED,
+                "{'op':'u','after':{'id':1,'body':'__debezium_unavailable_value'}}",
+                "{'op':'c','after':{'id':2,'body':'new'}}");
+        createSource(DEBEZIUM_OPTIONS);
+
+        acceptGap("compaction may have deleted");
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT id FROM " + name)).hasSize(2));
+        assertThatThrownBy(() -> CLUSTER.queryRows("SELECT body FROM " + name))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNREPRESENTABLE_SOURCE_VALUE);
+    }
+
+    @Test
     void passesNoCompactedOffsetsForRowsOfUnknownAge() {
         execute("INSERT INTO $t VALUES (1)");
         setValues(0, "{'id':1}", FakeBroker.COMPACTED, "{'id':2}");

@@ -70,6 +70,8 @@ public final class KafkaSourceRules {
                 "needs every change of a table in its topic, and no record shows what Debezium omits by default. Give it skipped.operations=none"
                         + " for TRUNCATE, publish partitioned tables with publish_via_partition_root, and copy no INHERITS parent, no generated column"
                         + " and no table with REPLICA IDENTITY USING INDEX. Incremental snapshots need a signal table instead of read.only=true."
+                        + " No statement may change rows without PostgreSQL publishing that, as dropping, truncating, attaching or detaching"
+                        + " a partition, ALTER COLUMN ... USING, renaming an enum label and replacing a table do."
                         + " To confirm that this has held for all records, set all_changes_delivered = true");
     }
 

@@ -28,6 +28,10 @@ public final class DebeziumWriter {
     private final SnapshotColumns snapshotColumns;
     private final @Nullable ReplicaIdentityCheck identityCheck;
     private final ExistingKeyCheck keyCheck;
+    private final PositionStore positions;
+    private final String keyedPositionName;
+    /** The {@link DebeziumChange#streamPosition} from which the upstream table is known to have a primary key. */
+    private long firstKeyedPosition;
 
     DebeziumWriter(
             CatalogTable table,
@@ -39,6 +43,9 @@ public final class DebeziumWriter {
             boolean isIdentityConfirmed,
             ExistingKeyCheck keyCheck) {
         this.keyCheck = keyCheck;
+        this.positions = positions;
+        keyedPositionName = "first keyed position in " + topic;
+        firstKeyedPosition = requireNonNullElse(positions.getPosition(keyedPositionName), Long.MAX_VALUE);
         this.table = table.definition();
         this.rows = rows;
         this.keyDecoder = keyDecoder;
@@ -105,6 +112,7 @@ public final class DebeziumWriter {
 
     public void writeChange(DebeziumChange change) {
         checkRecordKey(change.recordKey());
+        checkDroppedKey(change);
         splitChange(change).forEach(this::writeRowChange);
     }
 
@@ -138,6 +146,7 @@ public final class DebeziumWriter {
     private void writeNewRow(DebeziumChange change) {
         BitSet columns = findColumns(change, _ -> true);
         BitSet unchangedColumns = findColumns(change, DebeziumChange::isPlaceholder);
+        snapshotColumns.checkFirstRow(columns);
         if (change.operation() != Operation.READ && change.newRow().isObject()) {
             snapshotColumns.checkColumns(columns, change.streamPosition());
         }
@@ -168,6 +177,23 @@ public final class DebeziumWriter {
             }
         }
         return columns;
+    }
+
+    /** Throws if change has no record key, although an earlier one had. Another partition's change can be later. */
+    private void checkDroppedKey(DebeziumChange change) {
+        if (change.recordKey() != null) {
+            // A transaction can add the key between its changes.
+            long position = change.streamPosition() + (change.operation() == Operation.READ ? 0 : 1);
+            if (position < firstKeyedPosition) {
+                firstKeyedPosition = position;
+                positions.putPosition(keyedPositionName, position);
+            }
+        } else if (change.operation() != Operation.TRUNCATE && change.streamPosition() >= firstKeyedPosition) {
+            throw RecordDecoder.createError(
+                    "the record has no key, unlike earlier ones, so the upstream has dropped its primary key. If that of table \"%s\" is"
+                            + " still unique there, drop the source, and create it with its position as start_offsets",
+                    table.name());
+        }
     }
 
     /** Throws if recordKey has other fields than the primary key. A key in another format says nothing. */

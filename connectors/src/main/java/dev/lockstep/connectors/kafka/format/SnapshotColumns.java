@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.kafka.format;
 
+import com.google.common.collect.Iterables;
+import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.PositionStore;
 import dev.lockstep.core.TableDefinition;
 import java.util.BitSet;
@@ -9,7 +11,7 @@ import java.util.TreeMap;
 
 /**
  * The columns of a table for which Debezium's snapshots or changes had values. A later change without one of them would replace its value by the
- * default. PostgreSQL streams no generated column. Without a snapshot's row, only the option {@code local_columns} tells such a column
+ * default. PostgreSQL streams no generated column, and Debezium omits some types. Only the option {@code local_columns} tells such a column
  * from one that the upstream lacks.
  */
 final class SnapshotColumns {
@@ -42,9 +44,6 @@ final class SnapshotColumns {
 
     /** Throws if the new row of a change lacks a column of an earlier row. Another partition's row can be later, and have an added column. */
     void checkColumns(BitSet rowColumns, long streamPosition) {
-        if (positionsByColumn.isEmpty() && table.primaryKey().stream().allMatch(rowColumns::get)) {
-            checkFirstRow(rowColumns);
-        }
         positionsByColumn.forEach((column, rowPosition) -> {
             if (!rowColumns.get(column) && streamPosition >= rowPosition) {
                 throw RecordDecoder.createError(
@@ -56,20 +55,25 @@ final class SnapshotColumns {
         });
     }
 
-    /** Saves the key's columns if the row passes, so that the table may get a column before the upstream does. */
-    private void checkFirstRow(BitSet rowColumns) {
-        for (int column : table.listVisibleColumns()) {
-            String name = table.columns().get(column).name();
-            if (!rowColumns.get(column) && !localColumnNames.contains(name)) {
-                throw new MissingConfirmationException(
-                        "the change lacks column \"%1$s\" of table \"%2$s\". If that is generated upstream, drop it, and set unknown_fields = ignore."
-                                + " If the upstream lacked it at this change, list it in ALTER SOURCE ... SET (local_columns = '%1$s')",
-                        name, table.name());
-            }
+    /** Throws if the table's first row lacks a column that is not local. Later rows may, so that the table can get a column before the upstream does. */
+    void checkFirstRow(BitSet rowColumns) {
+        if (!positionsByColumn.isEmpty() || !table.primaryKey().stream().allMatch(rowColumns::get)) {
+            return;
         }
-        BitSet keyColumns = new BitSet();
-        table.primaryKey().forEach(keyColumns::set);
-        addColumns(keyColumns, 0);
+        List<String> absentNames = table.listVisibleColumns().stream()
+                .filter(column -> !rowColumns.get(column))
+                .map(column -> table.columns().get(column).name())
+                .filter(name -> !localColumnNames.contains(name))
+                .toList();
+        if (!absentNames.isEmpty()) {
+            throw new MissingConfirmationException(
+                    "the row lacks the columns %s of table \"%s\". If one is generated upstream, drop it, and set unknown_fields = ignore."
+                            + " If Debezium omits its type, set include.unknown.datatypes=true, and take a new snapshot into new topics."
+                            + " If the upstream lacked them at this row, run ALTER SOURCE ... SET (local_columns = %s)",
+                    absentNames,
+                    table.name(),
+                    SqlText.quoteLiteral(String.join(", ", Iterables.concat(localColumnNames, absentNames))));
+        }
     }
 
     /** A column keeps its index when it is renamed, or others are dropped. */

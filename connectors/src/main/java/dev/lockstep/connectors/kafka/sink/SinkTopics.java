@@ -29,9 +29,12 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and reads a sink's two topics while it connects. */
-final class SinkTopics implements AutoCloseable {
+public final class SinkTopics implements AutoCloseable {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    /** A fetch at the end of one partition delays that of the next. */
+    private static final int FETCH_WAIT_MILLIS = 5;
+
     private static final int INITIAL_OFFSET_COUNT = 16;
 
     private final Admin admin;
@@ -39,13 +42,13 @@ final class SinkTopics implements AutoCloseable {
     private final String dataTopic;
     private final TopicPartition progressPartition;
 
-    SinkTopics(Map<String, Object> clientSettings, AdvertisedHosts hosts, String dataTopic) {
+    public SinkTopics(Map<String, Object> clientSettings, AdvertisedHosts hosts, String dataTopic) {
         this.dataTopic = dataTopic;
         progressPartition = new TopicPartition(getProgressTopic(dataTopic), 0);
         Map<String, Object> settings = new HashMap<>(clientSettings);
         settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) POLL_TIMEOUT.toMillis());
+        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, FETCH_WAIT_MILLIS);
         consumer = KafkaClients.createConsumer(settings, hosts);
         consumer.assign(List.of(progressPartition));
         admin = KafkaClients.createAdmin(clientSettings, hosts);
@@ -66,7 +69,7 @@ final class SinkTopics implements AutoCloseable {
      *
      * @param endOffsets by partition, with 0 for one that has had no record since the last snapshot began
      */
-    boolean endsAtOffsets(long[] endOffsets, long timestamp) {
+    public boolean endsAtOffsets(long[] endOffsets, long timestamp) {
         List<TopicPartition> partitions = IntStream.range(0, endOffsets.length)
                 .mapToObj(index -> new TopicPartition(dataTopic, index))
                 .toList();
@@ -76,15 +79,25 @@ final class SinkTopics implements AutoCloseable {
         for (TopicPartition partition : partitions) {
             long endOffset = endOffsets[partition.partition()];
             long latestOffset = requireNonNull(latestOffsets.get(partition)).offset();
-            // The marker of its transaction follows the last record.
-            ConsumerRecord<byte[], byte[]> later =
-                    latestOffset > endOffset + 1 ? findLastRecord(partition, endOffset, latestOffset) : null;
-            if (latestOffset < endOffset
-                    || (later != null && (endOffset > 0 || RecordBuffer.parseTimestamp(later.value()) > timestamp))) {
+            if (latestOffset < endOffset || !endsAtOffset(partition, endOffset, latestOffset, timestamp)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Aborted records can have refilled the offsets of lost ones, so the last record must exist unless retention has deleted it. */
+    private boolean endsAtOffset(TopicPartition partition, long endOffset, long latestOffset, long timestamp) {
+        if (endOffset == 0) {
+            ConsumerRecord<byte[], byte[]> last = latestOffset > 1 ? findLastRecord(partition, 0, latestOffset) : null;
+            return last == null || RecordBuffer.parseTimestamp(last.value()) <= timestamp;
+        }
+        ConsumerRecord<byte[], byte[]> last = findLastRecord(partition, endOffset - 1, latestOffset);
+        return last == null ? fetchFirstOffset(partition) >= endOffset : last.offset() == endOffset - 1;
+    }
+
+    private long fetchFirstOffset(TopicPartition partition) {
+        return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
     }
 
     /** Returns a recent progress record. A later one may be committing. */
@@ -112,9 +125,7 @@ final class SinkTopics implements AutoCloseable {
     private @Nullable ConsumerRecord<byte[], byte[]> findLastRecord(
             TopicPartition partition, long startOffset, long endOffset) {
         consumer.assign(List.of(partition));
-        long firstOffset = Math.max(
-                startOffset,
-                requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition)));
+        long firstOffset = Math.max(startOffset, fetchFirstOffset(partition));
         long upperOffset = endOffset;
         for (long offsetCount = INITIAL_OFFSET_COUNT; upperOffset > firstOffset; offsetCount *= 8) {
             long lowerOffset = Math.max(firstOffset, upperOffset - offsetCount);
