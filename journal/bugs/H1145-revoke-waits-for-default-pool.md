@@ -10,4 +10,4 @@
 
 Without any wait, the session's next read with `max_staleness` could be refused in a healthy cluster, since it must include the commit's timestamp.
 
-**Test.** `PoolOutageTest.returnsFromRevocationWhileTheDefaultPoolIsDown`.
+**Test.** `PoolOutageTest.returnsFromChangeOfGrantsWhileTheDefaultPoolIsDown`.

@@ -32,17 +32,18 @@ class PoolOutageTest {
     }
 
     @Test
-    void returnsFromRevocationWhileTheDefaultPoolIsDown() {
+    void returnsFromChangeOfGrantsWhileTheDefaultPoolIsDown() {
         cluster.runStatement("CREATE TABLE rates (id bigint PRIMARY KEY, rate bigint)");
         cluster.runStatement("CREATE USER desk");
         cluster.runStatement("GRANT READ ON rates TO desk");
         cluster.engine.getCluster().getWorkers(Pools.DEFAULT).forEach(SimulatedNode::kill);
 
-        CompletableFuture<?> revocation =
-                cluster.gateway.changeCatalog(cluster.bindStatement("REVOKE READ ON rates FROM desk"));
-        cluster.runSeconds(3);
+        for (String sql : List.of("GRANT READ ON rates TO desk", "REVOKE READ ON rates FROM desk")) {
+            CompletableFuture<?> change = cluster.gateway.changeCatalog(cluster.bindStatement(sql));
+            cluster.runSeconds(3);
 
-        assertThat(revocation).isCompleted();
+            assertThat(change).as(sql).isCompleted();
+        }
     }
 
     private void verifyResumption(int outageSeconds) {

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.read;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class Timeline {
     private static final long WAIT_TIMEOUT_MILLIS = 10_000;
 
-    /** The gateways enforce users and grants. A change of those awaits its publication only so that the session's next bounded read succeeds. */
-    private static final Duration MAX_USER_CHANGE_WAIT = Duration.ofSeconds(2);
+    /** A change that only the gateways apply, as of users and grants, awaits its publication only so that the session's next bounded read succeeds. */
+    private static final Duration MAX_GATEWAY_CHANGE_WAIT = Duration.ofSeconds(2);
 
     /** A burst of DDL within this time shares one backfill. */
     private static final long LONG_BACKFILL_MILLIS = 60_000;
@@ -226,11 +227,19 @@ public final class Timeline {
     /** Completes once next, which follows previous, has taken effect, except for its postponed views. A change that builds no view does not wait for another's backfill. */
     public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
         CompletableFuture<Void> change = awaitWorkerCatalog(previous, next);
-        if (next.listChangedRelationIds(previous).isEmpty() && !next.getUsers().equals(previous.getUsers())) {
-            Cancellable timer = environment.getScheduler().schedule(MAX_USER_CHANGE_WAIT, () -> change.complete(null));
+        if (!concernsWorkers(previous, next)) {
+            Cancellable timer = environment.getScheduler().schedule(MAX_GATEWAY_CHANGE_WAIT, () -> change.complete(null));
             change.thenRun(timer::cancel);
         }
         return change;
+    }
+
+    private static boolean concernsWorkers(Catalog previous, Catalog next) {
+        return !next.listChangedRelationIds(previous).isEmpty()
+                || !next.getIndexes().equals(previous.getIndexes())
+                || !next.getConnectors().equals(previous.getConnectors())
+                || !next.getPhysicalPlan().equals(previous.getPhysicalPlan())
+                || !Objects.equals(next.findPreparedPlan(), previous.findPreparedPlan());
     }
 
     private CompletableFuture<Void> awaitWorkerCatalog(Catalog previous, Catalog next) {
