@@ -8,7 +8,7 @@
 
 **Fix.** An unmarked snapshot was dropped only if the last base that has it is followed by one of the same incarnation.
 
-A base of 0.2.0 no longer marks a snapshot as the archive's either. That lost it too, if the upgrade came before the successor's first base.
+A base of 0.2.0 no longer marks a snapshot as the archive's either, once its writer has been demoted or fenced ([R1220](R1220-upgraded-standby-drops-snapshot-of-primary.md)). That lost it too, if the upgrade came before the successor's first base.
 
 **Cost.** A snapshot that a 0.2.0 primary dropped between its promotion and its first base stays on the former primary, which can drop it.
 

@@ -8,4 +8,6 @@
 
 **Fix.** The sink refuses every relation that is not an ordinary table, and names the remedy. Supporting partitions would need guards that follow each attachment, and has never worked for a view with retractions.
 
+**Cost.** The upgrade stops a sink whose partitioned table only ever got inserts, which worked. The changelog has the step.
+
 **Test.** `WriteGuardTest.failsWhileATableIsPartitioned`.

@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.BaseBlobs;
+import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.Pipeline;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -45,7 +46,7 @@ final class SnapshotImporter {
     private final Map<String, Boolean> isDroppedByName = new HashMap<>();
     private @Nullable Base newestBase;
     private Supplier<Map<String, Lease>> archivedLeases = Map::of;
-    private @Nullable Long importedHash;
+    private @Nullable Base importedBase;
 
     SnapshotImporter(ClusterConnection cluster, Archive archive) {
         this.cluster = cluster;
@@ -58,13 +59,18 @@ final class SnapshotImporter {
             // A base that is read after the state is at least as new as the one that the state came from.
             ClusterState state = cluster.fetchState();
             Base base = readNewestBase();
-            if (!state.history().isStandby()
-                    || Objects.equals(importedHash, base.namedSnapshotHash())
-                    || base.timestamp() > state.latestTimestamp()) {
+            if (!state.history().isStandby() || isImported(base) || base.timestamp() > state.latestTimestamp()) {
                 return;
             }
             applyNextChange(state, base);
         }
+    }
+
+    /** The import of a base of release 0.2.0 may have marked nothing, so the next base is imported again. */
+    private boolean isImported(Base base) {
+        return importedBase != null
+                && importedBase.namedSnapshotHash() == base.namedSnapshotHash()
+                && (importedBase.retention() != null || importedBase.number() == base.number());
     }
 
     private Base readNewestBase() {
@@ -95,7 +101,7 @@ final class SnapshotImporter {
         Set<String> missingNames = Sets.difference(archived.keySet(), local.keySet());
         if (missingNames.isEmpty()) {
             commitUpdate(state, createRemoval(base, archived, local));
-            importedHash = base.namedSnapshotHash();
+            importedBase = base;
             return;
         }
         String name = missingNames.iterator().next();
@@ -110,15 +116,13 @@ final class SnapshotImporter {
         }
     }
 
-    /**
-     * Removes the snapshots that the primary has dropped. It also marks the others, which a standby of release 0.2.0 has not done, unless
-     * that release wrote {@code base}: the present primary may then be a successor that lacks them.
-     */
+    /** Removes the snapshots that the primary has dropped. It also marks the others, which a standby of release 0.2.0 has not done. */
     private LeaseUpdate createRemoval(Base base, Map<String, Lease> archived, Map<String, Lease> local) {
+        boolean isMarkable = base.retention() != null || isOfRunningPrimary(base);
         Map<String, Lease> marked = Maps.transformValues(
                 Maps.filterEntries(
                         local,
-                        lease -> base.retention() != null
+                        lease -> isMarkable
                                 && archived.containsKey(lease.getKey())
                                 && !lease.getValue().isMirrored()),
                 Lease::toMirrored);
@@ -184,6 +188,12 @@ final class SnapshotImporter {
                     && successor != null
                     && readIncarnationId(lastHolder) == readIncarnationId(successor);
         });
+    }
+
+    /** A cluster that release 0.2.0 has promoted since {@code base} may lack its snapshots. */
+    private boolean isOfRunningPrimary(Base base) {
+        LogSegment last = archive.getSegments().findLastObject().orElseThrow();
+        return last.kind() == LogSegment.Kind.RECORDS && last.incarnationId() == readIncarnationId(base);
     }
 
     private long readIncarnationId(Base base) {

@@ -165,11 +165,7 @@ class EarlierArchiveTest extends ArchiveFixture {
         tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
         agents.forEach(SimulatedNode::kill);
         SequencerNode sequencer = cluster.getSequencers().getFirst();
-        Map<String, Lease> unmarked = new TreeMap<>(Maps.transformValues(
-                sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX),
-                lease -> new Lease(lease.roots(), BlobRanges.EMPTY)));
-        simulation.runUntilComplete(
-                sequencer.updateLeases(new LeaseUpdate(unmarked, List.of(), Map.of(), BlobRanges.EMPTY)), TIMEOUT);
+        Map<String, Lease> unmarked = unmarkSnapshots(sequencer);
         removeRetention(Base::firstSegmentNumber);
         successor.runCommand((connection, archive) -> new Switchover(connection, archive)
                 .withoutSnapshots()
@@ -190,6 +186,47 @@ class EarlierArchiveTest extends ArchiveFixture {
         assertThat(sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX))
                 .hasSize(1)
                 .isEqualTo(unmarked);
+    }
+
+    /** After a switchover, only the successor's first base shows that it has the snapshot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksSnapshotOfStandbyOnceItsPrimaryIsKnownToHaveIt(boolean followsSwitchover) {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        SnapshotService snapshots =
+                workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
+        simulation.runUntilComplete(snapshots.createSnapshot("year_end", null, () -> {}), TIMEOUT);
+        BackupTools standby = startPausedStandby();
+        SequencerNode sequencer = standby.cluster().getSequencers().getFirst();
+        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
+        agents.forEach(SimulatedNode::kill);
+        if (followsSwitchover) {
+            tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+            promoteStandby(tools, null);
+        }
+        unmarkSnapshots(sequencer);
+        removeRetention(Base::firstSegmentNumber);
+
+        standby.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(8));
+        if (followsSwitchover) {
+            tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+            // Without gateways nothing is sealed, so the standby trails by 30 segments.
+            simulation.runFor(Duration.ofSeconds(45));
+        }
+
+        assertThat(sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX).values())
+                .map(Lease::isMirrored)
+                .containsExactly(true);
+    }
+
+    private Map<String, Lease> unmarkSnapshots(SequencerNode sequencer) {
+        Map<String, Lease> unmarked = new TreeMap<>(Maps.transformValues(
+                sequencer.getLeases().findLeases(LeaseTable.SNAPSHOT_PREFIX),
+                lease -> new Lease(lease.roots(), BlobRanges.EMPTY)));
+        simulation.runUntilComplete(
+                sequencer.updateLeases(new LeaseUpdate(unmarked, List.of(), Map.of(), BlobRanges.EMPTY)), TIMEOUT);
+        return unmarked;
     }
 
     /** Rewrites the newest base without a retention, and returns it. */

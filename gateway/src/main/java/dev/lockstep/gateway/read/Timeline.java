@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.read;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -228,7 +228,8 @@ public final class Timeline {
     public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
         CompletableFuture<Void> change = awaitWorkerCatalog(previous, next);
         if (!concernsWorkers(previous, next)) {
-            Cancellable timer = environment.getScheduler().schedule(MAX_GATEWAY_CHANGE_WAIT, () -> change.complete(null));
+            Cancellable timer =
+                    environment.getScheduler().schedule(MAX_GATEWAY_CHANGE_WAIT, () -> change.complete(null));
             change.thenRun(timer::cancel);
         }
         return change;
