@@ -41,5 +41,8 @@ Counting the running fsync in the timeouts would not do, since the leader learns
 
 **Tests.** `SequencerFailureTest.keepsItsLeaderWhenEveryDiskBecomesSlow`, and `confirmsNothingAndResignsWhileItsFollowersDisksHang` for the notice's limits.
 
-**Still open.** The bound of 5 s on a pause is an expected failure ([T402](T402-bound-on-a-publication-pause.md)), and no safe fix exists. Output needs its record and then its seal on a majority's disks, and each can first wait for the fsync
+**Check on real processes** (H1223). In an independent model-run test with a constant fsync of 1.3 s, there was no election, and the first pause was 4.0 s instead of 15 s or more. But later feed events were up to 10.6 s apart, as in 0.2.0,
+and writes paused for up to 13 s. The table measures only a gateway's publication. Probably each commit and quorum read first waits for the round trip in flight, and a quorum read of over 5 s makes feed events wait for another. That was not confirmed, and shortening it was not attempted.
+
+**Still open.** The bound of 5 s on a pause is an expected failure ([T402](T402-bound-on-a-publication-pause.md)), and no safe fix can reach it. Output needs its record and then its seal on a majority's disks, and each can first wait for the fsync
 in progress. In that test, a single write and fsync takes up to 5.2 s.
