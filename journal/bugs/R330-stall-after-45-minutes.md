@@ -11,6 +11,16 @@ The p99 of each 30 s was at most 1,024 ms and had no slow period. No limit or co
 | Sequencer; worker | 62; 165 | 68; 175 |
 | Load generator | 211 | 382 |
 
+**A second attempt** watched the log's disk. One node of each role loaded 10 minutes of history at scale 0.02, and ran 15,000 transactions/s for 9 minutes with a checkpoint every second. The p99 of each 30 s was 33 to 132 ms, and the longest stall 184 ms.
+The log node's files grew evenly from 0.7 to 2.7 GB, with no peak at a merge, so nothing at this scale supports the first explanation below. These were ruled out by reading:
+
+| Candidate | Why not |
+|---|---|
+| 2^31 postings, or 2^30 transactions | They are reached at about minutes 56 and 60. |
+| The 131,072 timestamps that a gateway keeps for cursors | It then drops half of one array, once. |
+| The watchlist passes the 65,536 rows up to which a join groups its changes | It does so at about minute 28 in all, and later or never on one shard. |
+| A timer | A search found none with a period near 45 minutes. |
+
 Two explanations remain, which only a run at full scale can separate.
 
 | Explanation | For | Against | Record next time |
