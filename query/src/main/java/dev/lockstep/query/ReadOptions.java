@@ -72,6 +72,12 @@ public record ReadOptions(
         return requestedMinTimestamp == other.requestedMinTimestamp && Objects.equals(minCursor, other.minCursor);
     }
 
+    /** Returns the options for the newest published timestamp, however long output has stalled. */
+    ReadOptions withAnyStaleness() {
+        return new ReadOptions(
+                asOfTimestamp, (long) Integer.MAX_VALUE, minTimestamp, requestedMinTimestamp, minCursor, pools);
+    }
+
     ReadOptions withMinTimestamp(long timestamp) {
         return new ReadOptions(
                 asOfTimestamp,

@@ -3,6 +3,8 @@ package dev.lockstep.query;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -65,6 +67,9 @@ public final class SqlSession {
 
     /** A text up to this length, such as a ROLLBACK, is parsed without a timeout. */
     private static final int MAX_UNTIMED_TEXT_LENGTH = 256;
+
+    /** Lets the DDL statements of a transaction share their copy of the settings. */
+    private static final Interner<Map<String, String>> VARIABLE_SETS = Interners.newWeakInterner();
 
     private final Backend backend;
     private final Login login;
@@ -645,9 +650,12 @@ public final class SqlSession {
     private Statement.ChangeCatalog changeCatalog(ParsedStatement parsed, List<Literal> values) {
         pendingDdlMemory.addBytes(
                 DDL_BYTES_PER_CHARACTER * parsed.text().length() + WorkBudget.getCurrentRetainedBytes());
-        // The commit may bind the statement again, after the session has changed its zone.
+        // The commit may bind the statement again, after the session has changed its settings.
         var zone = settings.getTimeZone();
-        return openTransaction().applyCatalogChange(catalog -> binder.bindChange(catalog, parsed, values, zone));
+        Map<String, String> variables = VARIABLE_SETS.intern(getVariables());
+        return openTransaction()
+                .applyCatalogChange(catalog -> SessionVariables.runWithValues(
+                        () -> variables, () -> binder.bindChange(catalog, parsed, values, zone)));
     }
 
     private SnapshotCommands prepareSnapshotCommand() {
@@ -780,6 +788,10 @@ public final class SqlSession {
                 : requestOptions;
         while (true) {
             Select select = bindSelect(queries.getFirst(), options, true);
+            if (options.maxStalenessMillis() != null && readsOnlyStatus(queries, options)) {
+                acquireSnapshot(select, options.withAnyStaleness());
+                return select;
+            }
             Snapshot snapshot = acquireSnapshot(select, options);
             if (queries.size() > 1
                     && !snapshot.isAsOf()
@@ -792,6 +804,19 @@ public final class SqlSession {
                 return select;
             }
         }
+    }
+
+    /** Must follow the binding of the first query, which is the last one bound afterward too. */
+    private boolean readsOnlyStatus(List<String> queries, ReadOptions options) {
+        if (!binder.lastStatementReadsOnlyStatus() || queries.size() == 1) {
+            return binder.lastStatementReadsOnlyStatus();
+        }
+        boolean readsOnlyStatus = true;
+        for (String query : queries.reversed()) {
+            bindSelect(query, options, (_, select) -> select);
+            readsOnlyStatus &= binder.lastStatementReadsOnlyStatus();
+        }
+        return readsOnlyStatus;
     }
 
     /** Returns {@code options} for a timestamp that the pools of all {@code queries} have computed. */

@@ -85,6 +85,8 @@ final class IndexTest {
             runScript(session, statement);
             for (String query : List.of(
                     "SELECT id FROM postings WHERE 1000000 / (id - 5) > 0 ORDER BY id DESC LIMIT 3",
+                    "SELECT id FROM postings ORDER BY id DESC, 10 / (id - 5) LIMIT 3",
+                    "SELECT id FROM postings ORDER BY id DESC, 10 / ((id - 5)::text || '0')::integer LIMIT 3",
                     "SELECT max(id) FROM postings WHERE 1000000 / (id - 5) > 0")) {
                 assertThatThrownBy(() -> runScript(session, query), "%s; %s", statement, query)
                         .hasMessageContaining("division by zero");
@@ -216,5 +218,18 @@ final class IndexTest {
                     .containsExactlyInAnyOrder(
                             prefix + "_pkey", "t".repeat(57) + "_pkey1", "\u00e4".repeat(29) + "_pkey", "rates_pkey1");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void reportsTheErrorOfAnAlternativeWhoseIndexedColumnIsNull(String key) {
+        runScript(session, "CREATE TABLE orders (id integer %s, rank integer, quantity integer)".formatted(key));
+        runScript(session, "INSERT INTO orders SELECT id, id, 1 FROM generate_series(1, 100) id");
+        runScript(session, "INSERT INTO orders VALUES (0, NULL, 0)");
+        runScript(session, "CREATE INDEX ON orders (rank)");
+
+        assertThatThrownBy(() ->
+                        runScript(session, "SELECT id FROM orders WHERE (10 / quantity > 1 AND rank = 3) OR rank = 4"))
+                .hasMessageContaining("division by zero");
     }
 }

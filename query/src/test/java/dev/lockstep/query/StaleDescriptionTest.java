@@ -108,6 +108,24 @@ final class StaleDescriptionTest {
                 .hasMessageContaining("stalled");
     }
 
+    @Test
+    void answersARequestForTheStatusWhileItsBoundIsExceeded() {
+        Backend stalled = Reflection.newProxy(
+                Backend.class,
+                (_, method, arguments) -> method.getName().equals("acquireSnapshot")
+                                && Long.valueOf(1000).equals(((ReadOptions) arguments[0]).maxStalenessMillis())
+                        ? CompletableFuture.failedFuture(new LockstepException(ErrorCode.STALENESS_EXCEEDED, "stalled"))
+                        : method.invoke(backend, arguments));
+        SqlSession session = new SqlSession(stalled, EmbeddedBackend.USER_NAME);
+        ReadOptions options = new ReadOptions(null, 1000L, 0);
+
+        assertThat(session.executeQueries(List.of("TABLE lockstep.nodes", "TABLE lockstep.pools"), options, _ -> {}))
+                .isEqualTo(backend.getTimestamp());
+        assertThatThrownBy(() ->
+                        session.executeQueries(List.of("TABLE lockstep.nodes", "TABLE pg_class"), options, _ -> {}))
+                .hasMessageContaining("stalled");
+    }
+
     private SqlSession openStalledSession() {
         Backend stalled = Reflection.newProxy(
                 Backend.class,

@@ -53,6 +53,20 @@ final class TableRewriteTest {
         assertThat(runScript(session, "TABLE t")).hasSize(expectedRowCount);
     }
 
+    @Test
+    void repeatsARewriteWithTheSettingsOfItsStatement() {
+        runScript(session, "CREATE TABLE t AS SELECT 1 AS origin");
+        runScript(session, """
+                BEGIN;
+                SET application_name = 'migration';
+                ALTER TABLE t ALTER origin TYPE text USING current_setting('application_name');
+                SET application_name = 'later'""");
+        runScript(backend.openSession(), "INSERT INTO t VALUES (2)");
+        runScript(session, "COMMIT");
+
+        assertThat(runScript(session, "TABLE t")).containsExactly("migration", "migration");
+    }
+
     /** Each copy outlasts its pause, as that of a large table does. */
     @Test
     @KnownBug(id = "H200", failure = "(?s)the outcome of the rewrite.*40001")

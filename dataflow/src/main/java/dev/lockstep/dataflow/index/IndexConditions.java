@@ -109,7 +109,10 @@ public final class IndexConditions {
                     && alternatives.size() <= MAX_RANGE_COUNT) {
                 List<List<List<Lookup>>> plansByAlternative = alternatives.stream()
                         .map(alternative -> new IndexConditions(
-                                        alternative, includesFailingRows, needsNulls(conjunct), pool)
+                                        alternative,
+                                        includesFailingRows || Expressions.isFallible(alternative),
+                                        needsNulls(conjunct),
+                                        pool)
                                 .listPlans(indexes, isSupported))
                         .takeWhile(found -> !found.isEmpty())
                         .toList();

@@ -25,13 +25,14 @@ public sealed interface Reduction {
             implements Reduction {}
 
     /**
-     * Returns {@code reduction} if a search by the column of its first sort key may skip the later rows, and otherwise null. A filter that can fail must
+     * Returns {@code reduction} if a search by the column of its first sort key may skip the later rows, and otherwise null. A filter or sort key that can fail must
      * see all rows, or its error would depend on the indexes and on the relation's size.
      */
     static @Nullable FirstRows findColumnOrder(@Nullable Reduction reduction, Expression filter) {
         return reduction instanceof FirstRows first
                         && first.ordering.getFirst().expression() instanceof Expression.ColumnReference
                         && !Expressions.isFallible(filter)
+                        && first.ordering.stream().noneMatch(key -> Expressions.isFallible(key.expression()))
                 ? first
                 : null;
     }
