@@ -1,7 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.lockstep.connectors.kafka.DebeziumEvent.Change;
 import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
 import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
@@ -37,11 +35,6 @@ final class AppliedChanges {
     /** The commit LSN of the first transaction after Debezium has last lost its position. */
     private static final String LOST_POSITION_NAME = "commit lsn after lost position";
 
-    /** The LSN and time of the first END record after start_offsets. */
-    private static final String FIRST_LSN_NAME = "first commit lsn";
-
-    private static final String FIRST_TIME_NAME = "first commit time";
-
     private final OpenPositions positions;
 
     AppliedChanges(OpenPositions positions) {
@@ -66,20 +59,6 @@ final class AppliedChanges {
 
     boolean hasCommit() {
         return getCommitTimeMillis() > 0;
-    }
-
-    /** Notes the END record that the cursor of commits is reading, for a source with start_offsets. */
-    void recordFirstCommit(PartitionQueue commits, Commit commit) {
-        if (!hasCommit() && commits.getPosition(FIRST_LSN_NAME) == null) {
-            commits.putPosition(FIRST_LSN_NAME, commit.lsn());
-            commits.putPosition(FIRST_TIME_NAME, commit.timeMillis());
-        }
-    }
-
-    /** Returns whether a replay has gone back beyond start_offsets. An old LSN with a later commit time is of a restored upstream. */
-    static boolean precedesStart(PartitionQueue commits, long lsn, long commitMillis) {
-        return lsn < requireNonNullElse(commits.getPosition(FIRST_LSN_NAME), 0L)
-                && commitMillis <= requireNonNullElse(commits.getPosition(FIRST_TIME_NAME), 0L);
     }
 
     boolean hasChange(Collection<PartitionQueue> queues) {

@@ -27,8 +27,16 @@ final class BatchMerger {
     /** After this much, the source reports its status and saves its transactions. */
     private static final int MAX_APPLIED_BYTES = 4 << 20;
 
-    /** A partition's next batch. Those that are read again come first, and those of them with new records last. */
-    private record Head(PartitionCursor cursor, boolean isNew, boolean hasNewRecords, long timeMillis) {}
+    /** The order of the kinds of batches. No other partition may move before a malformed record is passed. */
+    private enum Rank {
+        APPLIED,
+        MALFORMED,
+        PARTLY_APPLIED,
+        NEW
+    }
+
+    /** A partition's next batch. */
+    private record Head(PartitionCursor cursor, Rank rank, long timeMillis) {}
 
     private final BatchReader batchReader;
     private final Map<PartitionCursor, FetchedBatches> buffers = new HashMap<>();
@@ -71,15 +79,13 @@ final class BatchMerger {
     /** Applies the batches of cursors until the next one of any is unknown. */
     void applyBatches(Collection<PartitionCursor> cursors) {
         if (cursors.stream().noneMatch(this::awaitsFetch)) {
-            Queue<Head> queue = new PriorityQueue<>(Comparator.comparing(Head::isNew)
-                    .thenComparing(Head::hasNewRecords)
-                    .thenComparingLong(Head::timeMillis));
+            Queue<Head> queue =
+                    new PriorityQueue<>(Comparator.comparing(Head::rank).thenComparingLong(Head::timeMillis));
             cursors.stream().filter(heads::containsKey).forEach(cursor -> queue.add(heads.get(cursor)));
             long appliedBytes = 0;
             while (!queue.isEmpty() && appliedBytes < MAX_APPLIED_BYTES) {
                 PartitionCursor cursor = queue.remove().cursor;
                 FetchedBatches batches = buffers.get(cursor);
-                boolean wasStopped = cursor.isAtMalformedRecord();
                 if (batches == null) {
                     heads.remove(cursor);
                 } else {
@@ -91,9 +97,6 @@ final class BatchMerger {
                 }
                 if (awaitsFetch(cursor)) {
                     discardDrainingBuffers();
-                    break;
-                } else if (wasStopped && !cursor.isAtMalformedRecord()) {
-                    // The caller has omitted the other partitions.
                     break;
                 }
             }
@@ -113,13 +116,15 @@ final class BatchMerger {
             heads.remove(cursor);
             return false;
         }
-        heads.put(
-                cursor,
-                new Head(
-                        cursor,
-                        cursor.getReadOffset() >= cursor.getNextOffset(),
-                        batches.getNextEndOffset() > cursor.getNextOffset(),
-                        batches.getNextTimeMillis()));
+        Rank rank;
+        if (batches.getNextEndOffset() <= cursor.getNextOffset()) {
+            rank = Rank.APPLIED;
+        } else if (cursor.isAtMalformedRecord()) {
+            rank = Rank.MALFORMED;
+        } else {
+            rank = cursor.getReadOffset() < cursor.getNextOffset() ? Rank.PARTLY_APPLIED : Rank.NEW;
+        }
+        heads.put(cursor, new Head(cursor, rank, batches.getNextTimeMillis()));
         return true;
     }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
 import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -22,10 +23,16 @@ final class SignalWindows {
     /** 1 if a chunk has had a closing signal since the last early rows. */
     private static final String SIGNALED_NAME = "has signaled chunk";
 
+    /** The commit time up to which an opening signal may precede the noted transactions, or 1. */
+    private static final String UNKNOWN_END_NAME = "unknown opening signal end time";
+
+    private static final Duration MAX_CHUNK_TIME = Duration.ofMinutes(10);
     private static final int MAX_RANGE_COUNT = 1 << 16;
 
     private final OpenPositions positions;
     private final Predicate<String> mayBeSignalTopic;
+    /** Whether the first transaction that is noted can follow an opening signal, as after an upgrade. */
+    private final boolean mayFollowOpening;
     /** The previous commit LSNs of the transactions that can be a closing signal, and of those that are empty. */
     private final RangeSet<Long> closingLsns = TreeRangeSet.create();
 
@@ -33,16 +40,26 @@ final class SignalWindows {
     /** Nothing is known about the transactions after a lower commit LSN. */
     private long firstKnownLsn;
 
-    SignalWindows(OpenPositions positions, long appliedCommitLsn, Predicate<String> mayBeSignalTopic) {
+    SignalWindows(
+            OpenPositions positions,
+            long appliedCommitLsn,
+            boolean hasStartOffsets,
+            Predicate<String> mayBeSignalTopic) {
         this.positions = positions;
         this.mayBeSignalTopic = mayBeSignalTopic;
         firstKnownLsn = appliedCommitLsn;
+        mayFollowOpening = hasStartOffsets || appliedCommitLsn != 0;
     }
 
     /** Notes the transaction that is opened after the commit at previousLsn, which is 0 for the first. */
     void addCommit(long previousLsn, Commit commit, boolean acceptsEarlyRows) {
         Map<String, Long> counts = commit.changeCountsByTopic();
+        if (positions.getPosition(UNKNOWN_END_NAME) == 0) {
+            positions.putPosition(
+                    UNKNOWN_END_NAME, mayFollowOpening ? commit.timeMillis() + MAX_CHUNK_TIME.toMillis() : 1);
+        }
         if (acceptsEarlyRows) {
+            positions.putPosition(UNKNOWN_END_NAME, 1);
             positions.putPosition(EARLY_LSN_NAME, commit.lsn());
             positions.putPosition(SIGNALED_NAME, 0);
         }
@@ -56,9 +73,11 @@ final class SignalWindows {
             if (!mayBeSignalTopic.test(topic)) {
                 return;
             }
-            if (positions.getPosition(OPENING_PREFIX + topic) > positions.getPosition(EARLY_LSN_NAME)) {
+            boolean hasOpening = positions.getPosition(OPENING_PREFIX + topic) > positions.getPosition(EARLY_LSN_NAME);
+            if (hasOpening || commit.timeMillis() < positions.getPosition(UNKNOWN_END_NAME)) {
                 addRange(closingLsns, previousLsn, commit);
-            } else {
+            }
+            if (!hasOpening) {
                 positions.putPosition(OPENING_PREFIX + topic, commit.lsn());
             }
         }

@@ -297,21 +297,21 @@ final class TopicReader {
     /** Applies the records that have arrived. While the source is at a malformed record, no other partition moves. */
     void applyRecords() {
         compaction.refreshRetention();
-        Collection<PartitionCursor> readCursors = isAtMalformedRecord()
-                ? cursors.values().stream()
-                        .filter(PartitionCursor::isAtMalformedRecord)
-                        .toList()
-                : Collections2.filter(cursors.values(), handler::hasCapacity);
         Map<TopicPartition, FetchResponseData.PartitionData> partitions;
         if (handler.needsTimeOrder()) {
             partitions = fetcher.pollPartitions(
-                    merger.selectUnfetched(readCursors),
+                    merger.selectUnfetched(cursors.values()),
                     BatchMerger.computePartitionBytes(cursors.size()),
                     merger.hasBatches());
             merger.addFetches(partitions.entrySet().stream()
                     .collect(Collectors.toMap(entry -> getCursor(entry.getKey()), Map.Entry::getValue)));
-            merger.applyBatches(readCursors);
+            merger.applyBatches(cursors.values());
         } else {
+            Collection<PartitionCursor> readCursors = isAtMalformedRecord()
+                    ? cursors.values().stream()
+                            .filter(PartitionCursor::isAtMalformedRecord)
+                            .toList()
+                    : Collections2.filter(cursors.values(), handler::hasCapacity);
             partitions = fetcher.pollPartitions(readCursors);
             partitions.forEach((partition, data) -> batchReader.applyFetch(getCursor(partition), data));
         }

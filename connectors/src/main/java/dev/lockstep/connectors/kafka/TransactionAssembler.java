@@ -121,7 +121,8 @@ final class TransactionAssembler implements RecordHandler {
                 limits.quietInterval());
         addedPartitions = new AddedPartitions(state, positions, appliedChanges, tableQueues);
         truncatedChunks = new TruncatedChunks(context.getCluster(), state, positions, appliedChanges);
-        signalWindows = new SignalWindows(positions, appliedChanges.getCommitLsn(), this::mayBeSignalTopic);
+        signalWindows =
+                new SignalWindows(positions, appliedChanges.getCommitLsn(), hasStartOffsets, this::mayBeSignalTopic);
         succession = new SnapshotSuccession(
                 context.getCluster(),
                 hasStartOffsets,
@@ -179,8 +180,8 @@ final class TransactionAssembler implements RecordHandler {
                 Commit commit = DebeziumEvent.parseBoundary(decoded, topicPrefix, recordMillis);
                 if (commit == null) {
                     SnapshotSuccession.recordBegin(requireNonNull(commitQueue), recordMillis);
-                } else if (hasStartOffsets) {
-                    appliedChanges.recordFirstCommit(requireNonNull(commitQueue), commit);
+                } else if (hasStartOffsets && !appliedChanges.hasCommit()) {
+                    getFirstCommit().addCommit(commit);
                 }
                 queueEvent(cursor, commit, estimateBytes(decoded.path("data_collections")));
             } else if (!decoded.isNull()) {
@@ -241,6 +242,10 @@ final class TransactionAssembler implements RecordHandler {
         checkProgress();
     }
 
+    private FirstCommit getFirstCommit() {
+        return new FirstCommit(requireNonNull(commitQueue));
+    }
+
     private void queueEvent(PartitionCursor cursor, @Nullable DebeziumEvent event, long sizeBytes) {
         if (event != null) {
             requireNonNull(queuesByCursor.get(cursor)).setEvent(event, sizeBytes);
@@ -295,8 +300,9 @@ final class TransactionAssembler implements RecordHandler {
     /** Returns the transaction of commit, or null if it is a repetition. */
     private @Nullable OpenTransaction readCommit(Commit commit) {
         long restartMillis = appliedChanges.getRestartMillis();
-        boolean isNew = commit.lsn() > appliedChanges.getCommitLsn();
-        if (!isNew && commit.timeMillis() > appliedChanges.getCommitTimeMillis()) {
+        boolean isOmitted = getFirstCommit().followsCommit(commit);
+        boolean isNew = !isOmitted && commit.lsn() > appliedChanges.getCommitLsn();
+        if (!isNew && !isOmitted && commit.timeMillis() > appliedChanges.getCommitTimeMillis()) {
             throw positions.saveGap(
                     state,
                     requireNonNull(commitQueue).describeFirstRecord()
@@ -415,11 +421,7 @@ final class TransactionAssembler implements RecordHandler {
                             + " names no previous commit, so Debezium has lost its position, and may have missed changes",
                     () -> appliedChanges.markLostPosition(commit));
         }
-        if (AppliedChanges.precedesStart(requireNonNull(commitQueue), commit.lsn(), commit.timeMillis())) {
-            removeEvent(queue);
-        } else {
-            applyEvent(queue, change.change());
-        }
+        applyEvent(queue, change.change());
         appliedChanges.addChange(queue, change, commit);
         addedPartitions.addChange(queue, change.change());
     }
@@ -450,6 +452,7 @@ final class TransactionAssembler implements RecordHandler {
             } else if (!(event instanceof Change change)) {
                 return null;
             } else if (appliedChanges.isSuperseded(change.transactionId(), change.recordMillis())
+                    || getFirstCommit().followsOriginal(change)
                     || isRepeated(queue, change)) {
                 removeEvent(queue);
             } else {
@@ -497,10 +500,7 @@ final class TransactionAssembler implements RecordHandler {
                 ? transaction.getResumedTransaction() == null
                         && change.order() <= transaction.getAppliedCount(queue.getTopic())
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
-        if (isRepeated
-                && !appliedChanges.includesChange(queue, change)
-                && !AppliedChanges.precedesStart(
-                        requireNonNull(commitQueue), change.previousCommitLsn(), change.commitMillis())) {
+        if (isRepeated && !appliedChanges.includesChange(queue, change)) {
             throw positions.saveGap(
                     state,
                     queue.describeFirstRecord()

@@ -234,11 +234,14 @@ final class DebeziumReplayTest {
         }
     }
 
-    /** The table has the result of transaction 2. The replay of transactions 1 and 2 is read before or after the original of 3. */
+    /**
+     * The table has the result of transaction 2. The replay of transactions 1 and 2 is read before or after the original of 3, and
+     * start_offsets omit the repeated change of 2.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void appliesNoReplayOfTheTransactionsBeforeStartOffsets(boolean isOriginalApplied) {
-        TopicPartition other = new TopicPartition("p.s.a", 1);
+        KafkaRecord repeated = moveRecord(createChange(1, "u", 0), PARTITION, 1);
         try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE, "INSERT INTO $s_a VALUES (0, 2), (1, 7)")) {
             source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = 'p.s.a/0:0')");
             source.addRecords(List.of(createChange(3, "u", 0), createCommit(3, 1)));
@@ -246,12 +249,41 @@ final class DebeziumReplayTest {
             if (isOriginalApplied) {
                 source.fetchAllRecords();
             }
-            source.addRecords(List.of(moveRecord(createChange(1, "u", 0), other, 1), createCommit(1, 1)));
-            List.of(2, 3, 4).forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
+            source.addRecords(List.of(
+                    new KafkaRecord(new TopicPartition("p.s.a", 1), 2, repeated.key(), repeated.value()),
+                    createCommit(1, 1),
+                    createCommit(2, 1)));
+            List.of(3, 4).forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
 
             source.fetchAllRecords();
 
             assertThat(source.queryRows()).containsExactly("a|0|4", "a|1|7");
+        }
+    }
+
+    @Test
+    void reportsAChangeWhoseCommitPrecedesStartOffsets() {
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE)) {
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = 'p.s.a/0:0')");
+            source.addRecords(List.of(createChange(2, "u", 0), createChange(3, "u", 0), createCommit(3, 1)));
+            source.startAttempt();
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has counted");
+        }
+    }
+
+    /** The opening signal precedes the first transaction that the source examines, as it can after an upgrade. */
+    @Test
+    void appliesAChunkWhoseOpeningSignalPrecedesStartOffsets() {
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE)) {
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = 'p.s.a/0:0')");
+            source.addRecords(List.of(
+                    createChange(2, "u", 0), createCommit(2, 1), createIncrementalRow(PARTITION, 21), createSignal(3)));
+            source.startAttempt();
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|2", "a|1|5");
         }
     }
 

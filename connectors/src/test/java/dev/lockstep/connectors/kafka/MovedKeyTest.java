@@ -70,6 +70,22 @@ final class MovedKeyTest {
         waitForRows("TABLE $t", "1|new", "3|other", "4|new");
     }
 
+    @Test
+    void ordersTheRestOfABatchAfterAMalformedRecord() {
+        setLogs(
+                createBatch("at 10 for 2 {'id':2,'body':'first'}", "at 40 for 1 {'id':1,'body':'new'}"),
+                createBatch(
+                        "at 20 for 3 junk", "at 30 for 1 {'id':1,'body':'old'}", "at 50 for 3 {'id':3,'body':'last'}"));
+        createSource(PLAIN_OPTIONS);
+        waitUntil(() -> assertThat(
+                        CLUSTER.queryRows("SELECT state FROM lockstep.connectors WHERE name = '%s'".formatted(name)))
+                .containsExactly("failed"));
+
+        execute("ALTER SOURCE $t SET (on_error = reject)");
+
+        waitForRows("TABLE $t", "1|new", "2|first", "3|last");
+    }
+
     /** The insert is delayed in the key's old partition, and the delete is in the other's last batch when the source restarts. */
     @Test
     void ordersTheEventsOfAKeyThatMovesToAnAddedPartition() {
