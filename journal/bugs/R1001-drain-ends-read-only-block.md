@@ -8,6 +8,8 @@
 
 **Fix.** After each repair, a group in which no remaining replica can read the held timestamps keeps one of those that would leave. That covers drains and the moves that spread replicas over zones. A straggler is not kept.
 
+**R1261.** An independent model-run test of that fix paused the kept worker for 3 s, which removed it, since only responsive workers have a status. A silent worker now stays until it counts as dead.
+
 **Cost.** Such a drain waits for up to 10 minutes.
 
 **Test.** `HeldTimestampTest.drainsAllWorkersOntoSuccessorsOnceTheEarlierBlocksHaveEnded`.

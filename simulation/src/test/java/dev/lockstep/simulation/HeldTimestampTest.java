@@ -135,6 +135,9 @@ class HeldTimestampTest {
         Snapshot second = acquireSnapshot();
         cluster.gateway.holdSnapshot(second);
         cluster.writeRow("accounts", 1, 500);
+        workers.forEach(SimulatedNode::pause);
+        cluster.runSeconds(2);
+        workers.forEach(SimulatedNode::resume);
         cluster.runSeconds(80);
         assertThat(cluster.readRows(first, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
         assertThat(getStatus().isRescalingHeld()).isTrue();

@@ -61,7 +61,7 @@ final class HeldTimestamps {
             List<Address> group = groups.get(index);
             Address leaving = serving.getReplicas(index).stream()
                     .filter(worker -> !group.contains(worker) && repaired.findGroup(worker) < 0)
-                    .filter(isRetaining)
+                    .filter(isRetaining.or(worker -> health.findWorker(worker) == null && !health.isDead(worker)))
                     .findFirst()
                     .orElse(null);
             // Until the failure timeout has passed, the gateways may have reported only to an earlier leader.
