@@ -636,14 +636,25 @@ public final class SqlSession {
     /** In PostgreSQL, the locks of a Parse keep other sessions from changing its parameters' types until its transaction ends. */
     private void checkConcurrentTypeChange(PreparedStatement prepared) {
         if (prepared.transactionIndex() != transactionCount
-                || binder.getLastTargetCatalog().getVersion() == firstCatalogVersion
-                || openTransaction().findPendingCatalog() != null) {
+                || binder.getLastTargetCatalog().getVersion() == firstCatalogVersion) {
             return;
         }
         String change = prepared.findChangedParameter(binder.getLastCatalog(), binder.getLastTargetCatalog());
-        if (change != null) {
+        if (change != null && !isChangedOnlyByOwnDdl(prepared)) {
             throw LockstepException.format(
                     ErrorCode.SERIALIZATION_FAILURE, "%s after concurrent DDL; prepare the statement again", change);
+        }
+    }
+
+    private boolean isChangedOnlyByOwnDdl(PreparedStatement prepared) {
+        PendingCatalog pending = openTransaction().findPendingCatalog();
+        try {
+            return pending != null
+                    && (pending.getBase().getVersion() == firstCatalogVersion
+                            || prepared.findChangedParameter(pending.getBase(), pending.getBase()) == null);
+        } catch (LockstepException _) {
+            // The statement names what only the transaction has created.
+            return true;
         }
     }
 

@@ -45,6 +45,31 @@ final class ConcurrentColumnChangeTest {
     }
 
     @Test
+    void refusesSuchAParameterAfterOwnDdlToo() {
+        runScript(session, "BEGIN");
+        PreparedStatement prepared = prepareStatement("INSERT INTO t VALUES (1, $1)");
+        runScript(other, "ALTER TABLE t ALTER at TYPE timestamp");
+        runScript(session, "CREATE TABLE progress (id int)");
+
+        assertThatThrownBy(() -> session.execute(prepared, DATE_VALUES))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SERIALIZATION_FAILURE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "own"})
+    void keepsTheTypesThatOnlyOwnDdlHasChanged(String table) {
+        runScript(session, "BEGIN");
+        runScript(other, "CREATE TABLE unrelated (id int)");
+        runScript(session, "CREATE TABLE own (id int, at date)");
+        PreparedStatement prepared = prepareStatement("INSERT INTO %s VALUES (1, $1)".formatted(table));
+        runScript(session, "ALTER TABLE %s ALTER at TYPE timestamp".formatted(table));
+
+        session.execute(prepared, DATE_VALUES);
+
+        assertThat(findOutcome(session, "COMMIT")).isEqualTo("ok");
+    }
+
+    @Test
     void keepsTheTypesOfAnEarlierTransactionsStatement() {
         PreparedStatement prepared = prepareStatement("INSERT INTO t VALUES (1, $1)");
         session.sync();
