@@ -16,6 +16,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transaction n has one change of table a, at LSN 10 n, and commits at the next LSN. */
@@ -289,8 +290,8 @@ final class DebeziumReplayTest {
 
     /** Debezium restarts after the second of four updates of one row, and numbers the others from 1. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 4})
-    void ordersTheChangesWithoutAKeyInTheFirstTransactionAfterARestart(int changeCount) {
+    @CsvSource({"2, 0", "2, 1", "4, 0", "4, 1"})
+    void ordersTheChangesWithoutAKeyInTheFirstTransactionAfterARestart(int changeCount, int lastPartitionIndex) {
         KafkaRecord first =
                 new KafkaRecord(PARTITION, 1, null, createChange(1, "u", 0).value());
         try (ScriptedSource source = startSource(List.of(first, createCommit(1, 1)))) {
@@ -301,7 +302,11 @@ final class DebeziumReplayTest {
                         .replace("\"amount\":2", "\"amount\":" + (10 + index))
                         .replace("\"lsn\":20", "\"lsn\":" + (10 + index))
                         .replace("order\":1", "order\":" + (2 - index % 2));
-                records.add(new KafkaRecord(new TopicPartition("p.s.a", index % 2), index <= 2 ? 2 : 4, null, value));
+                records.add(new KafkaRecord(
+                        new TopicPartition("p.s.a", (index + lastPartitionIndex) % 2),
+                        index <= 2 ? 2 : 4,
+                        null,
+                        value));
             }
             KafkaRecord commit = createCommit(2, changeCount - 2);
             records.add(new KafkaRecord(
