@@ -15,9 +15,9 @@ A gap for each late record of a moved key would be false for any partitioner but
 
 **A wrong guess.** The batches that are read again seemed to come first by their timestamps. A delayed record precedes them, so they now have a rank of their own.
 
-**What remains.** A record that reaches Kafka after a later one of its row is applied if the source has meanwhile written 131,072 other rows, or has applied another batch there and restarted. Finding it needs the time of
+**What remains.** A record that reaches Kafka after a later one of its row is applied if the source has meanwhile written 131,072 other rows ([W1243](W1243-reconnection-discards-row-versions.md) has the case of a restart). Finding it needs the time of
 every row and of every deleted key, without bound. Two records of one millisecond have no order either, unless they are Debezium's.
 
 **Cost.** A backlog is read at about one fetch of at most 1 MiB a round trip for the densest partition, and up to 64 MiB are buffered. Each row's key is hashed.
 
-**Test.** `MovedKeyTest`, in which `omitsAnEventThatIsDelayedBeyondARestart` is the expected failure.
+**Test.** `MovedKeyTest`, in which `findsALaterRecordAfterAnyNumberOfOtherRows` is the expected failure.

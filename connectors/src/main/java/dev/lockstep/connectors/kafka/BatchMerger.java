@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchResponse;
 
@@ -45,7 +46,16 @@ final class BatchMerger {
     /** The partitions whose last fetch had no batch, although it had room. Compaction can remove all that follow a position. */
     private final Set<PartitionCursor> emptyCursors = new HashSet<>();
 
-    BatchMerger(BatchReader batchReader) {
+    private final LongConsumer historyReader;
+
+    /** The latest time at which a batch begins that was read again. Records before those batches may follow an earlier one. */
+    private long knownFromMillis = Long.MIN_VALUE;
+
+    private boolean hasReadHistory;
+
+    /** historyReader runs at most once, with the time of a batch that has reached Kafka after later ones. */
+    BatchMerger(BatchReader batchReader, LongConsumer historyReader) {
+        this.historyReader = historyReader;
         this.batchReader = batchReader;
     }
 
@@ -84,11 +94,13 @@ final class BatchMerger {
             cursors.stream().filter(heads::containsKey).forEach(cursor -> queue.add(heads.get(cursor)));
             long appliedBytes = 0;
             while (!queue.isEmpty() && appliedBytes < MAX_APPLIED_BYTES) {
-                PartitionCursor cursor = queue.remove().cursor;
+                Head head = queue.remove();
+                PartitionCursor cursor = head.cursor;
                 FetchedBatches batches = buffers.get(cursor);
                 if (batches == null) {
                     heads.remove(cursor);
                 } else {
+                    readHistoryIfLate(head);
                     appliedBytes += batches.applyNextBatch();
                     cursor.commitSkip();
                     if (updateHead(cursor)) {
@@ -102,6 +114,16 @@ final class BatchMerger {
             }
         }
         releaseLatestBuffers();
+    }
+
+    private void readHistoryIfLate(Head head) {
+        if (head.rank != Rank.APPLIED && head.timeMillis < knownFromMillis && !hasReadHistory) {
+            hasReadHistory = true;
+            historyReader.accept(head.timeMillis);
+        }
+        if (head.cursor.getReadOffset() < head.cursor.getNextOffset()) {
+            knownFromMillis = Math.max(knownFromMillis, head.timeMillis);
+        }
     }
 
     private boolean awaitsFetch(PartitionCursor cursor) {

@@ -61,6 +61,9 @@ final class PartitionCursor {
 
     private boolean isVerified;
 
+    /** Whether this dry run reads applied records again, and verifies nothing. */
+    private boolean isHistory;
+
     /** Whether a record has had the saved fingerprint. Without one, a refilled log may be verified too. */
     private boolean hasMatchedFingerprint;
 
@@ -93,6 +96,14 @@ final class PartitionCursor {
 
     PartitionCursor createDryRun() {
         return new PartitionCursor(partition, offsetName, writer, groupOffsets, compaction, true);
+    }
+
+    /** Returns a cursor at an offset before the position. */
+    PartitionCursor createHistoryCursor(long offset) {
+        PartitionCursor cursor = createDryRun();
+        cursor.isHistory = true;
+        cursor.readOffset = offset;
+        return cursor;
     }
 
     /** Makes the cursor read ahead of the writer: it commits to queue, whose owner passes the positions on. */
@@ -169,6 +180,10 @@ final class PartitionCursor {
 
     /** Verifies an applied record, or commits a new one with what {@code applier} adds to the open transaction. */
     void readRecord(long offset, long fingerprint, Runnable applier) {
+        if (isHistory) {
+            readOffset = Math.max(readOffset, offset + 1);
+            return;
+        }
         Long lastFingerprint = positions.getPosition(fingerprintName);
         if (offset < readOffset) {
             // A fetch returns whole batches, so it may include a last record that precedes the log's start.
@@ -196,7 +211,8 @@ final class PartitionCursor {
 
     /** Moves to endOffset past offsets that compaction has removed from the log. Throws if they may have been needed. */
     void passDeletedOffsets(long endOffset) {
-        if (endOffset <= readOffset) {
+        if (endOffset <= readOffset || isHistory) {
+            readOffset = Math.max(readOffset, endOffset);
             return;
         }
         long requiredOffset =
@@ -222,7 +238,9 @@ final class PartitionCursor {
      * no other before its position.
      */
     void passUnreadableOffsets(long endOffset, long fingerprint) {
-        if (endOffset > readOffset) {
+        if (isHistory) {
+            passDeletedOffsets(endOffset);
+        } else if (endOffset > readOffset) {
             Long lastFingerprint = positions.getPosition(fingerprintName);
             if (lastFingerprint == null) {
                 commitRecord(readOffset, fingerprint);

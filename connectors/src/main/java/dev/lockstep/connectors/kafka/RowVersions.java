@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The last record of each recently written row, which an earlier record from another partition must not overwrite. */
 final class RowVersions {
-    private static final int MAX_ROW_COUNT = 1 << 17;
+    static final int MAX_ROW_COUNT = 1 << 17;
 
     /**
      * A record of a row.

@@ -71,7 +71,7 @@ final class TopicReader {
         savedGap = new SavedGap(writer, metadata);
         groupOffsets = new GroupOffsets(context, metadata);
         batchReader = new BatchReader(handler);
-        merger = new BatchMerger(batchReader);
+        merger = new BatchMerger(batchReader, this::readHistory);
         topic = metadata.fetchDescription();
         epochs = getEpochs(metadata.fetchOffsets(topic.getPartitions(), OffsetSpec.latest()));
         fetcher = new RecordFetcher(fetchClient, topic, epochs, this::fetchUnchangedTopic);
@@ -219,6 +219,14 @@ final class TopicReader {
                     .findGaps(dryRuns, firstOffsets, endOffsets, timeout);
             fetchUnchangedTopic();
             return result;
+        }
+    }
+
+    private void readHistory(long timeMillis) {
+        try (BrokerClient client = clientFactory.get()) {
+            new HistoryReader(
+                            metadata, new RecordFetcher(client, topic, epochs, this::fetchUnchangedTopic), batchReader)
+                    .readRecords(cursors, timeMillis);
         }
     }
 

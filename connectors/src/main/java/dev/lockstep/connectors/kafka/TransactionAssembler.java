@@ -480,7 +480,7 @@ final class TransactionAssembler implements RecordHandler {
                 || target.getTable().columns().stream()
                         .map(Column::name)
                         .toList()
-                        .equals(SIGNAL_COLUMN_NAMES);
+                        .containsAll(SIGNAL_COLUMN_NAMES);
     }
 
     private boolean hasStreamStarted() {

@@ -273,6 +273,34 @@ final class DebeziumReplayTest {
         }
     }
 
+    @Test
+    void appliesAChunkIfTheSourceCopiesTheSignalTableIntoAWiderOne() {
+        try (ScriptedSource source =
+                new ScriptedSource(Long.MAX_VALUE, "ALTER TABLE $s_b ADD type text, ADD data text")) {
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, local_columns = 'type, data')");
+            source.addRecords(
+                    List.of(createChange(1, "u", 0), createCommit(1, 1), createIncrementalRow(PARTITION, 21)));
+            for (int id : List.of(2, 3)) {
+                KafkaRecord change = createChange(id, "u", 0);
+                KafkaRecord commit = createCommit(id, 1);
+                source.addRecords(List.of(
+                        new KafkaRecord(
+                                new TopicPartition("p.s.b", 0),
+                                1,
+                                change.key(),
+                                change.value().replace("\"a\"", "\"b\"")),
+                        new KafkaRecord(
+                                commit.partition(), 1, null, commit.value().replace("s.a", "s.b"))));
+            }
+            source.startAttempt();
+
+            source.fetchAllRecords();
+
+            source.execute("ALTER TABLE $s_b DROP type, DROP data");
+            assertThat(source.queryRows()).containsExactly("a|0|1", "a|1|5", "b|0|3");
+        }
+    }
+
     /** The opening signal precedes the first transaction that the source examines, as it can after an upgrade. */
     @Test
     void appliesAChunkWhoseOpeningSignalPrecedesStartOffsets() {

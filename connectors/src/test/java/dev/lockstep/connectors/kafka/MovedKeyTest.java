@@ -7,6 +7,7 @@ import dev.lockstep.connectors.ConnectorCluster;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -93,9 +94,21 @@ final class MovedKeyTest {
     }
 
     @Test
-    @KnownBug(id = "W932", failure = "the rows after both partitions")
     void omitsAnEventThatIsDelayedBeyondARestart() {
         assertDelayedInsertIsOmitted(false);
+    }
+
+    @Test
+    @KnownBug(id = "W932", failure = "the later record of row 0")
+    void findsALaterRecordAfterAnyNumberOfOtherRows() {
+        RowVersions versions = new RowVersions();
+        for (int id = 0; id <= RowVersions.MAX_ROW_COUNT; id++) {
+            versions.addVersion(List.of(Integer.toString(id)), new RowVersions.Version(1, 20, 0, new BitSet()));
+        }
+
+        assertThat(versions.findOpenColumns(List.of("0"), new RowVersions.Version(0, 10, 0, new BitSet())))
+                .as("the later record of row 0")
+                .isNotNull();
     }
 
     @Test
