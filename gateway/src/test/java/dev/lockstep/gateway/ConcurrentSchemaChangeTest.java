@@ -6,6 +6,7 @@ import dev.lockstep.client.Commit;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Producer;
 import dev.lockstep.client.Transaction;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.query.SqlSession;
@@ -242,6 +243,22 @@ class ConcurrentSchemaChangeTest {
                         .set("id", 1)
                         .add("fee", 7))))
                 .isEqualTo("outcome_unknown");
+    }
+
+    @Test
+    void storesNoNullForAnAddedNotNullColumnThatAnInsertLacks() {
+        TableDefinition old = client.getTable(name);
+        execute("""
+                ALTER TABLE @ ADD tier int NOT NULL DEFAULT 1;
+                ALTER TABLE @ ALTER tier SET DEFAULT CASE WHEN now() < '2000-01-01' THEN 1 END""");
+
+        Producer producer = client.createProducer(name);
+        String outcome =
+                getOutcome(producer.beginTransaction().insert(old).set("id", 1).commit());
+        producer.abort();
+
+        assertThat(outcome).isEqualTo(ErrorCode.NOT_NULL_VIOLATION.getWireName());
+        assertThat(client.query("SELECT tier FROM " + name).toList()).isEmpty();
     }
 
     @Test
