@@ -31,6 +31,8 @@ final class NeedlessSnapshotTest extends MirrorFixture {
                 arguments(CONNECTED, List.of("TRUNCATE $t", "INSERT INTO $t VALUES (3, 7); TRUNCATE $t")),
                 arguments(CONNECTED, List.of(reload.formatted(3, 30_000), reload.formatted(4, 20_000))),
                 arguments(CONNECTED, List.of(splitReload.formatted(3, 30_000), splitReload.formatted(4, 20_000))),
+                arguments(!CONNECTED, List.of(reload.formatted(1, 3), reload.formatted(2, 2))),
+                arguments(!CONNECTED, List.of(splitReload.formatted(1, 3), splitReload.formatted(2, 2))),
                 arguments(!CONNECTED, List.of("VACUUM FULL $t", reload.formatted(1, 3), splitReload.formatted(2, 2))));
     }
 
@@ -55,6 +57,7 @@ final class NeedlessSnapshotTest extends MirrorFixture {
             true  | CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (-1, 5)
             false | CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (-1, 5)
             true  | ALTER TABLE $t ATTACH PARTITION $t_detached DEFAULT; INSERT INTO $t VALUES (-1, 5)
+            false | BEGIN; ALTER TABLE $t ATTACH PARTITION $t_detached DEFAULT; COMMIT; INSERT INTO $t VALUES (-1, 5)
             """)
     @KnownBug(id = "R680", failure = SLOT_FAILURE)
     void followsTheMaintenanceOfPartitions(boolean isConnected, String statement) throws Exception {
