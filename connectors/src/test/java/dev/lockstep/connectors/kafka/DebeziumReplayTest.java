@@ -262,6 +262,22 @@ final class DebeziumReplayTest {
         }
     }
 
+    /** The table has the result of transaction 2. The offsets lie before the repeated change of 1, and after its commit. */
+    @Test
+    @KnownBug(id = "R1245", failure = "has counted")
+    void continuesAtStartOffsetsWithinAReplay() {
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE, "INSERT INTO $s_a VALUES (0, 2)")) {
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = 'p.s.a/0:0')");
+            source.addRecords(List.of(createChange(1, "u", 0)));
+            List.of(2, 3).forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
+            source.startAttempt();
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|3");
+        }
+    }
+
     @Test
     void reportsAChangeWhoseCommitPrecedesStartOffsets() {
         try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE)) {
