@@ -74,6 +74,7 @@ final class DebeziumHistory {
 
     private final Random random;
     private final Variant variant;
+    private final boolean hasSignals;
     /** The keys of the rows whose amount no record has brought. */
     private final Set<String> unknownKeys = new HashSet<>();
     /** By {@code table|id}. */
@@ -82,15 +83,18 @@ final class DebeziumHistory {
     private final Map<String, Integer> staleRows = new TreeMap<>();
 
     private long lsn = 1000;
+    private boolean isWindowOpen;
     private long commitLsn;
     private long transactionId = 1;
     private long timeMillis = 1000;
 
     DebeziumHistory(Random random, LaterSnapshot laterSnapshot) {
-        this(random, laterSnapshot, Variant.NONE);
+        this(random, laterSnapshot, Variant.NONE, true);
     }
 
-    DebeziumHistory(Random random, LaterSnapshot laterSnapshot, Variant variant) {
+    /** Without hasSignals, the incremental snapshots are read-only ones. */
+    DebeziumHistory(Random random, LaterSnapshot laterSnapshot, Variant variant, boolean hasSignals) {
+        this.hasSignals = hasSignals;
         this.random = random;
         this.variant = variant;
         TABLES.forEach(table -> random.ints(4, 0, KEY_COUNT).forEach(id -> upstreamRows.put(table + "|" + id, 0)));
@@ -134,6 +138,10 @@ final class DebeziumHistory {
             deliveredCounts.add(records.size());
             addTransactions(3);
         }
+        if (!hasSignals) {
+            // The last rows await a commit.
+            addCommit(++timeMillis, Map.of());
+        }
     }
 
     /** Returns the rows that the tables must have after the last record, as {@code table|id|amount}. */
@@ -174,6 +182,10 @@ final class DebeziumHistory {
                 addChunk(upstreamRows);
                 addedPartitionIndex = Math.min(addedPartitionIndex, records.size());
             }
+            // The first transaction after a lost position must show that loss.
+            if (commitLsn != 0 && (variant == Variant.TRUNCATED_CHUNK || index % 2 == 1)) {
+                openWindow();
+            }
             Map<String, Integer> chunk = new TreeMap<>(upstreamRows);
             Set<String> truncatedTables = addTransaction(true);
             if (variant == Variant.TRUNCATED_CHUNK) {
@@ -210,9 +222,23 @@ final class DebeziumHistory {
 
     /** Debezium sends the chunk of an incremental snapshot within the transaction of its second signal. */
     private void addChunk(Map<String, Integer> rows) {
-        addCommit(++timeMillis, Map.of("signals", 1));
+        openWindow();
         addRows(rows, commitLsn, lsn, true);
-        addCommit(++timeMillis, Map.of("signals", 1));
+        addSignal();
+        isWindowOpen = false;
+    }
+
+    private void openWindow() {
+        if (!isWindowOpen) {
+            addSignal();
+            isWindowOpen = true;
+        }
+    }
+
+    private void addSignal() {
+        if (hasSignals) {
+            addCommit(++timeMillis, Map.of("signals", 1));
+        }
     }
 
     private void addRows(Map<String, Integer> rows, long previousCommitLsn, long snapshotLsn, boolean isIncremental) {

@@ -51,18 +51,20 @@ final class DebeziumReplayTest {
     /** A transaction's first change can have the LSN of the previous commit, and so has a row that follows it. */
     @Test
     void appliesAnIncrementalRowAfterAChangeAtThePreviousCommitsLsn() {
-        KafkaRecord change = createChange(3, "u", 0);
+        KafkaRecord change = createChange(2, "u", 0);
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(List.of(
+                    new KafkaRecord(PARTITION, 1, change.key(), change.value().replace("20", "11")),
+                    createIncrementalRow(PARTITION, 11),
+                    createCommit(2, 1)));
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("read.only=true");
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
 
-        assertThat(readRecords(List.of(
-                        createChange(1, "u", 0),
-                        createCommit(1, 1),
-                        createSignal(2),
-                        new KafkaRecord(
-                                PARTITION, 1, change.key(), change.value().replace("30", "21")),
-                        createCommit(3, 1),
-                        createIncrementalRow(PARTITION, 31),
-                        createSignal(4))))
-                .containsExactly("a|0|3", "a|1|5");
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|2", "a|1|5");
+        }
     }
 
     @Test
@@ -93,6 +95,27 @@ final class DebeziumReplayTest {
             source.startAttempt();
             source.fetchAllRecords();
             assertThat(source.queryRows()).containsExactly("a|0|1", "a|%d|4".formatted(id));
+        }
+    }
+
+    /** The row has the previous commit of the later change. After a restart, the source does not know that it lacks signals. */
+    @Test
+    void reportsADelayedRowOfTheTransactionThatMovesItsKey() {
+        int id = findId(0, 2);
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addPartition();
+            source.addRecords(List.of(
+                    moveRecord(createChange(2, "u", 0), DebeziumHistory.ADDED_PARTITION, id), createCommit(2, 1)));
+            source.fetchAllRecords();
+            source.startAttempt();
+            source.addRecords(List.of(moveRecord(createIncrementalRow(PARTITION, 11), PARTITION, id)));
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has got more partitions");
+
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).containsExactly("a|0|1", "a|%d|2".formatted(id));
         }
     }
 

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A row's records in two partitions, for a source with {@code atomicity = record}. In SQL, {@code $t} stands for the source and its table. */
 @Timeout(300)
@@ -87,15 +89,11 @@ final class MovedKeyTest {
         waitForRows("TABLE $t", "1|new", "2|first", "3|last");
     }
 
-    /** The insert is delayed in the key's old partition, and the delete is in the other's last batch when the source restarts. */
-    @Test
-    void ordersTheEventsOfAKeyThatMovesToAnAddedPartition() {
-        assertDelayedInsertIsOmitted(true);
-    }
-
-    @Test
-    void omitsAnEventThatIsDelayedBeyondARestart() {
-        assertDelayedInsertIsOmitted(false);
+    /** The insert is delayed in the key's old partition. The delete may be in the other's last batch, which a restart reads again. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, true", "false, true"})
+    void ordersTheEventsOfAKeyThatMovesToAnAddedPartition(boolean isOneBatch, boolean isRestarted) {
+        assertDelayedInsertIsOmitted(isOneBatch, isRestarted);
     }
 
     @Test
@@ -146,7 +144,7 @@ final class MovedKeyTest {
         waitForRows("TABLE $t", "2|b", "3|c");
     }
 
-    private void assertDelayedInsertIsOmitted(boolean isOneBatch) {
+    private void assertDelayedInsertIsOmitted(boolean isOneBatch, boolean isRestarted) {
         String insert = "at %d for none {'op':'c','after':{'id':%d,'body':''}}";
         setLogs(createLog(insert.formatted(5, 0)));
         createSource(DEBEZIUM_OPTIONS);
@@ -155,7 +153,9 @@ final class MovedKeyTest {
         FakeBroker.Log addedLog = isOneBatch ? createBatch(added) : createLog(added);
         setLogs(createLog(insert.formatted(5, 0)), addedLog);
         waitForRows("SELECT id FROM $t", "0", "2");
-        execute("ALTER SOURCE $t SET (unknown_fields = ignore)");
+        if (isRestarted) {
+            execute("ALTER SOURCE $t SET (unknown_fields = ignore)");
+        }
 
         setLogs(createLog(insert.formatted(5, 0), insert.formatted(10, 1), insert.formatted(40, 3)), addedLog);
 

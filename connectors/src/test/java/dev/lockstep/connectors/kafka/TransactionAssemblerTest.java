@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(300)
@@ -30,25 +31,32 @@ final class TransactionAssemblerTest {
     private static final String CHUNK_GAP = "its chunk is omitted";
     private static final String LOST_POSITION_GAP = "has lost its position";
 
-    static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("lockstep.seedCount", 24));
+    private static final String EARLY_ROW_GAP = "without a closing signal";
+
+    static Stream<Arguments> listSeeds() {
+        return IntStream.range(0, Integer.getInteger("lockstep.seedCount", 24))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
     }
 
     /** Every visible state is an upstream commit, and neither the gaps nor the last rows depend on the order of the fetches. */
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void appliesOneLogEquallyInAnyInterleaving(int seed) {
+    void appliesOneLogEquallyInAnyInterleaving(int seed, boolean hasSignals) {
         Random random = new Random(seed);
         LaterSnapshot laterSnapshot = LaterSnapshot.values()[seed % LaterSnapshot.values().length];
         Variant variant = seed < PLAIN_SEED_COUNT
                 ? Variant.NONE
                 : Variant.values()[1 + (seed + seed / 4) % (Variant.values().length - 1)];
-        DebeziumHistory history = new DebeziumHistory(random, laterSnapshot, variant);
+        DebeziumHistory history = new DebeziumHistory(random, laterSnapshot, variant, hasSignals);
         for (int index = 0; index < INTERLEAVING_COUNT; index++) {
             // The first run finds the whole log, and the last one commits each change as a part.
             try (ScriptedSource source = new ScriptedSource(index == INTERLEAVING_COUNT - 1 ? 0 : Long.MAX_VALUE)) {
                 List<String> gaps = readHistory(history, source, random, index == 0 ? history.records.size() : 8);
 
+                if (!hasSignals) {
+                    gaps.removeAll(List.of(EARLY_ROW_GAP));
+                }
                 // Only the repeated batch has late rows, and only in some orders.
                 if (variant == Variant.ADDED_PARTITION) {
                     gaps.removeAll(List.of(LATE_ROW_GAP));
@@ -197,12 +205,14 @@ final class TransactionAssemblerTest {
                 source.fetchRecords(
                         source.partitions.get(random.nextInt(source.partitions.size())), 1 + random.nextInt(4));
             } catch (ConnectorException gap) {
-                String kind = Stream.of(SNAPSHOT_GAP, LATE_ROW_GAP, LOST_POSITION_GAP, CHUNK_GAP)
+                String kind = Stream.of(SNAPSHOT_GAP, LATE_ROW_GAP, LOST_POSITION_GAP, CHUNK_GAP, EARLY_ROW_GAP)
                         .filter(gap.toString()::contains)
                         .findFirst()
                         .orElseThrow(() -> gap);
                 assertThat(source.queryRows()).isNull();
-                assertThat(gaps).hasSizeLessThan(MAX_GAP_COUNT);
+                assertThat(gaps)
+                        .filteredOn(earlier -> earlier.equals(EARLY_ROW_GAP) == kind.equals(EARLY_ROW_GAP))
+                        .hasSizeLessThan(MAX_GAP_COUNT);
                 gaps.add(kind);
                 if (kind.equals(SNAPSHOT_GAP)) {
                     deliveredCount = deliverRecords(history, source, deliveredCount, history.deliveredCounts.getLast());
