@@ -90,7 +90,8 @@ final class BankSubscriber extends BankClient {
                     || selections.getLast().relation().isTransient()) {
                 return true;
             }
-            if (!String.valueOf(failure.getMessage()).contains("changed its pool")) {
+            if (!String.valueOf(failure.getMessage()).contains("changed its pool")
+                    || selections.stream().noneMatch(selection -> selection.relation() == BankRelation.QUOTIENTS)) {
                 return false;
             }
             uncheckedExpiries.add(new BankOracle.MoveExpiry(

@@ -4,6 +4,8 @@ import dev.lockstep.verifier.model.Selection;
 import dev.lockstep.verifier.protocol.SqlConnection;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Random;
 
 /** Moves the views' copies among the pools, while the other actors read and follow them. */
@@ -14,6 +16,9 @@ public final class ViewMover implements Actor {
     private final Context context;
     private final Random random;
 
+    /** Lacks a view whose last statement has failed, since that may have moved it. */
+    private final Map<String, String> confirmedPoolsByView = new HashMap<>();
+
     public ViewMover(Context context, Random random) {
         this.context = context;
         this.random = random;
@@ -23,12 +28,13 @@ public final class ViewMover implements Actor {
     public void runStep() throws IOException, InterruptedException {
         Thread.sleep(random.nextLong(MAX_STEP_DELAY.toMillis()));
         String name = Selection.selectAll(context.pickView(random)).toPooled().relationName();
-        context.history().getPools().recordMove(name, context.history().getKnownTimestamp());
         try (SqlConnection connection = context.pickGateway(random).openSql(DDL_TIMEOUT)) {
-            connection.executeStatement("ALTER MATERIALIZED VIEW %s SET (pool = '%s')"
-                    .formatted(
-                            name,
-                            context.pools().get(random.nextInt(context.pools().size()))));
+            String pool = context.pools().get(random.nextInt(context.pools().size()));
+            if (!pool.equals(confirmedPoolsByView.remove(name))) {
+                context.history().getPools().recordMove(name, context.history().getKnownTimestamp());
+            }
+            connection.executeStatement("ALTER MATERIALIZED VIEW %s SET (pool = '%s')".formatted(name, pool));
+            confirmedPoolsByView.put(name, pool);
         }
         context.findings().incrementCount("view_moves");
     }
