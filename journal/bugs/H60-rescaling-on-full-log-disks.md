@@ -13,6 +13,8 @@
 **A merge after lost workers** cannot wait. But a checkpoint belongs to shards, not to groups, so without room the merged groups keep the checkpoint's shards, and write increments. The checkpoint
 records its shard count for that. A rescaling back to that count needs no space either. The serving layout's shard count would not do, since it is not the checkpoint's after an earlier merge or a recent switch.
 
+The merge awaits the checkpoint's measurement. At first it took a pending one for a lack of room, which an independent model-run test noted by reading.
+
 Groups have equal shard counts, so there may be fewer groups than live workers, and a worker runs more shards than it has threads until the next rescaling. Each shard has buffers of its own, so that is limited to 4 for each thread.
 
 **Still open.** A merge beyond that limit, as of 5 shards onto 4 workers with one thread each, or from a checkpoint of 0.2.0; and space that is used up between a switch and its first checkpoint.

@@ -7,6 +7,8 @@ continued its feeds with the deltas of right rows, so a subscriber or sink kept 
 
 **Fix.** `ViewMover` hands a view over only once its pool has been compared or released. Ending the feeds at such a move was rejected: nearly all pools are right, and the comparison takes seconds to minutes.
 
+The first form required the pool to have a layout, which a restore removes until workers join. An independent model-run test noted that by reading; a checkpoint now suffices.
+
 **Cost.** After the upgrade, a move out of a pool waits for that, and so for the pool's workers. A move that 0.2.0 has completed cannot be checked.
 
 **Test.** `UncheckedPoolTest` shows the early move. No test has followed a subscriber out of a wrong pool.

@@ -351,6 +351,21 @@ class FullLogDisksTest {
     }
 
     @Test
+    void mergesIntoAGroupForEachWorkerIfTheFullCheckpointBarelyFits() {
+        try (TestCluster cluster =
+                new TestCluster(1, 4, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1))) {
+            checkpointDocuments(cluster);
+            limitFreeBytes(cluster, LogClient.BULK_RESERVED_BYTES + ROW_COUNT * BODY_BYTES + (2 << 20));
+
+            cluster.getWorkers().getLast().kill();
+
+            cluster.waitUntil(status -> status.groupCount() < 4);
+            assertThat(cluster.getStatus().groupCount()).isEqualTo(3);
+            assertCheckpointCompletes(cluster);
+        }
+    }
+
+    @Test
     void checkpointsAfterAMergeWithoutSpaceForAFullCheckpoint() {
         try (TestCluster cluster = new TestCluster(1, 4)) {
             mergeGroupsOnFullDisks(cluster);

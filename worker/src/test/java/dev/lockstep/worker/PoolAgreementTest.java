@@ -15,7 +15,9 @@ import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.StoredTopology;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -95,6 +97,17 @@ final class PoolAgreementTest {
                             .isComparingTables())
                     .isFalse();
         }
+    }
+
+    /** A restore or a new standby removes the layout, and keeps the tables. */
+    @Test
+    void countsARestoredPoolAsUncheckedBeforeItsWorkersJoin() {
+        Topology released = Topology.createEmpty(POOL, 1);
+        Topology restored = released.withCheckpoint(new Checkpoint(1, 1, List.of()), 0);
+
+        assertThat(restored.isUnchecked()).isTrue();
+        assertThat(restored.withVoteOffset(0L).isUnchecked()).isFalse();
+        assertThat(released.isUnchecked()).isFalse();
     }
 
     /** A standby can import such a layout. Messages name a layout by its generation alone. */

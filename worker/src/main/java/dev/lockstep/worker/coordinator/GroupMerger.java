@@ -23,7 +23,7 @@ final class GroupMerger {
 
     private GroupMerger() {}
 
-    /** Returns the layout to roll back to, or null if none is needed or more workers may be about to start. */
+    /** Returns the layout to roll back to, or null if none is needed, more workers may be about to start, or the checkpoint is being measured. */
     static @Nullable Layout planLayout(
             Topology topology, Layout serving, WorkerHealth health, LogSpaceCheck logSpace, int replicaCount) {
         List<WorkerStatus> workers = health.getResponsiveWorkers().stream()
@@ -42,6 +42,9 @@ final class GroupMerger {
         Layout next = factory.apply(maxGroupCount);
         Checkpoint checkpoint = topology.checkpoint();
         if (!checkpoint.isExtensibleBy(next) && !logSpace.canRewriteCheckpoint(checkpoint, 0)) {
+            if (logSpace.isMeasuring()) {
+                return null;
+            }
             next = keepShards(checkpoint.shardCount(), maxGroupCount, factory).orElse(next);
         }
         // The more state each worker would take over, the longer the missing ones are awaited.

@@ -234,7 +234,9 @@ public record Topology(
 
     /** Returns whether this pool has tables from a release without checksums of its votes, which have not been compared yet. */
     public boolean isUnchecked() {
-        return !Pools.isDefault(pool) && serving != null && voteOffset == null;
+        return !Pools.isDefault(pool)
+                && (serving != null || !checkpoint.equals(Checkpoint.INITIAL))
+                && voteOffset == null;
     }
 
     public Topology withVoteOffset(@Nullable Long offset) {
