@@ -8,4 +8,6 @@
 
 **Fix.** An alternative that can fail is looked up as for a write, with its NULLs.
 
+**Cost.** Such a query scans its table if the column has over 32,768 NULLs on a shard.
+
 **Test.** `IndexTest.reportsTheErrorOfAnAlternativeWhoseIndexedColumnIsNull`.

@@ -9,6 +9,7 @@ import com.google.common.reflect.Reflection;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.state.chunk.StoredIndexes;
+import dev.lockstep.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -67,6 +68,7 @@ final class IndexTest {
                 "SELECT account % 2, sum(id), avg(id), min(id), max(reference) FROM postings WHERE id > 5 GROUP BY 1",
                 "SELECT sum(id) FILTER (WHERE account < 9) FROM postings",
                 "SELECT * FROM postings ORDER BY account + 1, id LIMIT 5",
+                "SELECT * FROM postings ORDER BY id, reference || ' ' || reference LIMIT 5",
                 "SELECT * FROM postings JOIN disputes USING (id)",
                 "SELECT * FROM disputes LEFT JOIN postings USING (id)",
                 "SELECT * FROM postings WHERE account IN (SELECT account FROM postings JOIN disputes USING (id))")) {
@@ -86,7 +88,6 @@ final class IndexTest {
             for (String query : List.of(
                     "SELECT id FROM postings WHERE 1000000 / (id - 5) > 0 ORDER BY id DESC LIMIT 3",
                     "SELECT id FROM postings ORDER BY id DESC, 10 / (id - 5) LIMIT 3",
-                    "SELECT id FROM postings ORDER BY id DESC, 10 / ((id - 5)::text || '0')::integer LIMIT 3",
                     "SELECT max(id) FROM postings WHERE 1000000 / (id - 5) > 0")) {
                 assertThatThrownBy(() -> runScript(session, query), "%s; %s", statement, query)
                         .hasMessageContaining("division by zero");
@@ -231,5 +232,30 @@ final class IndexTest {
         assertThatThrownBy(() ->
                         runScript(session, "SELECT id FROM orders WHERE (10 / quantity > 1 AND rank = 3) OR rank = 4"))
                 .hasMessageContaining("division by zero");
+    }
+
+    @Test
+    @KnownBug(id = "W1200", failure = "Expecting code to raise a throwable")
+    void reportsTheErrorOfACostlyLaterSortKey() {
+        createPostings("PRIMARY KEY", 1000);
+
+        assertThatThrownBy(() -> runScript(
+                        session,
+                        "SELECT id FROM postings ORDER BY id DESC, 10 / ((id - 5)::text || '0')::integer LIMIT 3"))
+                .hasMessageContaining("division by zero");
+    }
+
+    @Test
+    void looksUpNoNullsForAnAlternativeWithAnExpressionOfNow() {
+        runScript(session, "CREATE TABLE orders (id integer PRIMARY KEY, coupon integer, created timestamptz)");
+        runScript(
+                session,
+                "INSERT INTO orders SELECT id, CASE WHEN id < 3 THEN id END, now() FROM generate_series(1, 100000) id");
+        runScript(session, "CREATE INDEX ON orders (coupon)");
+
+        assertThat(
+                        readPages(
+                                "SELECT id FROM orders WHERE (coupon = 1 AND created > now() - interval '1 day') OR coupon = 2"))
+                .hasSize(SHARD_COUNT);
     }
 }

@@ -9,6 +9,7 @@ import dev.lockstep.dataflow.read.Reduction;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.optimizer.QueryPlan;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -150,8 +151,9 @@ public final class QueryRunner {
 
     private ScanSource openScan(
             int relationId, Expression filter, List<Integer> columns, @Nullable Reduction reduction) {
-        ReadRequest request = new ReadRequest(
-                        relationId, snapshot.timestamp(), bindNow(filter), columns, ReadRequest.START)
+        // An unfolded constant would count as fallible, and so widen the lookups of an index.
+        Expression bound = Expressions.containsNow(filter) ? ConstantFolder.fold(bindNow(filter)) : filter;
+        ReadRequest request = new ReadRequest(relationId, snapshot.timestamp(), bound, columns, ReadRequest.START)
                 .withReduction(reduction);
         return new ScanSource(
                 sent -> UserScans.openScan(backend, waiter.getUserName(), snapshot, sent),

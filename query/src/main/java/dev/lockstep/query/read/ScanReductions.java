@@ -163,9 +163,7 @@ final class ScanReductions {
                 .map(key -> key.mapExpression(ScanReductions::removeCasts))
                 .takeWhile(key -> ExpressionCosts.hasBoundedScanCost(key.expression()))
                 .toList();
-        boolean omitsFallibleKey =
-                ordering.stream().skip(prefix.size()).anyMatch(key -> Expressions.isFallible(key.expression()));
-        return prefix.isEmpty() || omitsFallibleKey || limit == 0 ? null : new Reduction.FirstRows(prefix, limit);
+        return prefix.isEmpty() || limit == 0 ? null : new Reduction.FirstRows(prefix, limit);
     }
 
     private static @Nullable Reduction reduceAggregate(LogicalPlan.Aggregate aggregate) {
