@@ -16,7 +16,7 @@ and renews its leases in the pending layout too. `Rescaler` switches once every 
 
 **Cost.** A block or an export that is older than the new layout's checkpoint delays a growth or a shrinking drain by up to 10 minutes. Both layouts run meanwhile, and the input is retained.
 
-**The reproductions** required the growth to end while their block was open, which this fix rules out. Their replacement adds workers under a block that is 70 s old, and requires its rows for 90 s more, and the growth within 15 s of its end.
-A second block, which is 75 s old at the switch, must keep its rows for 80 s in the new layout. A first replacement lacked the old block and the reads after the switch, and a review found it weaker.
+**The reproductions** required the growth to end while their block was open, which this fix rules out. Their replacement adds workers under a block that is 6 s or 70 s old, as they did, and requires its rows for 90 s more, and the growth within 15 s of its end.
+A second block, which is 75 s old at the switch, must keep its rows for 80 s in the new layout. Reviews found two earlier replacements weaker: each had only one of the ages, and the first no reads after the switch.
 
 **Tests.** `HeldTimestampTest.holdsTimestampWhileWorkersAreAdded` and `addsWorkersOnceTheBlocksBeforeTheirCheckpointHaveEnded`.
