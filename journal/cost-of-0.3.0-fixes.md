@@ -24,13 +24,15 @@ These costs are known from the changes, and are unmeasured unless a figure is gi
 | Area | Cost |
 |---|---|
 | Writes | Concurrent DDL causes more `40001` and `unavailable`. The event loop checks each HTTP or Java segment's tables once more. An upsert from its own table is evaluated on the gateway: 13.8 s instead of 3.1 s for 3.2 million rows, in one run each on a busy machine. |
-| DDL | A change of a table, grant or connector no longer shares a timestamp with input. `DROP NOT NULL` waits for the backfills of its views' pools. |
-| Queries | `Parse` of a strict query takes a quorum read. Some as-of joins compare all rows of a key. Transactions and held cursors that read one snapshot each count its whole catalog. |
+| DDL | A change of a table, grant or connector no longer shares a timestamp with input. `DROP NOT NULL` waits for the backfills of its views' pools. A rewrite that conflicts copies its table up to five more times, and pauses all input for each copy that is expected to take under 250 ms. |
+| Queries | `Parse` of a strict query takes a quorum read. Some as-of joins compare all rows of a key. Transactions and held cursors that read one snapshot each count its whole catalog. No index serves `ORDER BY ... LIMIT`, `min` or `max` under a filter that can fail, and an `OR` alternative that can fail also looks up its column's NULLs. A long constant `LIKE` pattern is evaluated after joins. TLS records of the SQL port hold 8 KiB. |
 | Indexes | An `UPDATE` of a table without a primary key indexes up to 8,192 rows again for each changed chunk. |
 | Pools | A lagging pool takes smaller steps. After the upgrade, each step hashes up to 130,000 cells on each shard until all tables have been read. |
-| Rescaling and replacements | An open `READ ONLY` block delays a switch by up to 10 minutes, while both layouts run, and a sequencer failover by up to 10 s. A replacement counts every text of its deltas, so it gets `54000` sooner. |
+| Rescaling and replacements | An open `READ ONLY` block delays a switch or a drain by up to 10 minutes, while both layouts run, and a sequencer failover by up to 10 s. A replacement counts every text of its deltas, so it gets `54000` sooner. After a merge on nearly full log disks, a worker runs up to 4 shards for each thread. |
+| Workers | Large timestamps allocate more with under 512 MB of heap for each shard. Each read of a cached chunk of a table without a primary key copies it. |
+| Sequencers | A leader that reaches a majority only through a follower with a hung disk resigns after 6 s instead of 0.3 s. |
 | Joins and recursions | A bulk load of a join over uncached runs delays its pool instead of suspending the view. A recursion at its limit can hold twice the limit's rows for a timestamp. |
 | Archives | Each written object costs one more read, so a synchronous commit two or three. In that mode a snapshot takes as long as a base, and each login, prepared statement and catalog read takes 100 to 200 ms; one test measured DDL at half of 0.2.0's rate. A standby that restarts as a whole refuses bounded reads until its next import. `promote` first copies missing snapshots. |
 | Cold storage | It keeps a day of deleted data, and each log node reads all manifests after a start. |
-| Connectors | A Debezium source decodes every key, and opens a transaction only once each partition is read past it. Those of 0.2.0 wait for one `ALTER SOURCE`. A Kafka sink describes its topic and lists its end offsets every second. |
+| Connectors | A Debezium source decodes every key, and opens a transaction only once each partition is read past it. Until a table's first delete, its updates need key lookups, unless `replica_identity_confirmed` is set. In single runs on a busy machine, backlogs took 1.1 to 1.8 times as long as in 0.2.0. Those of 0.2.0 wait for one `ALTER SOURCE`. A Kafka sink describes its topic and lists its end offsets every second. |
 | Formats | Raft files 9, catalog 6, semantics 5, binding revision 5, commit conditions 4, plan state 5, topology 7, archive objects 2, tokens 2, handshake 4, client protocol 5 |

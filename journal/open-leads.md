@@ -23,11 +23,12 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - A merge that keeps its shards on full log disks can put all state on one of several live workers, which may be unable to hold it.
 - With a parameter, a query of `lockstep.view_status` takes over 20 s while the workers are paused, since each binding samples again (seen).
 - Under 7 snapshot statements a second, a restart and switchover took 123 s; `demote` probably starves (seen once).
+- During a stall, `/v1/query` with a bound refuses a status query that has `now()`, or is sent beside another query. A block with `ALTER ... TYPE` and a write gets `40001` after an unrelated `CREATE TABLE` (both seen).
 - An HTTP producer is refused a default that fails only if `now()` is in 1970.
 - R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.
 
 ## Not tested
 
 No independent test has run the fixes of L407, L772, L882, W424, W528, W881, W964, H361, H414, H417, H895, H896, H942, H965, R216, R777, R928, R963, R988 and R990,
-nor of L1101, L1160, W1021, W1022, W1161 to W1163, W1180, W1243, S1142, H1122, R1025, R1041, R1072, R1075, R1244, R1280 and R1281,
+nor of L1101, L1160, W1021, W1022, W1161 to W1163, W1180, W1243, S1142, H1122, R1025, R1041, R1072, R1075 and R1244,
 nor the later corrections of W1120 and H60, SASL and ACLs of Kafka, or a restore with Kafka connectors.
