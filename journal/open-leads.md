@@ -10,6 +10,7 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - After a change of the key's type, a compacted topic keeps the records of the former key, so a new source may restore deleted rows.
 - After a feed's `FETCH`, an earlier query cursor of the block still returns its older rows (seen).
 - The first read after the promotion of an upgraded standby once lacked the expected rows. Its reply was not recorded, and was probably the documented `57P03`.
+- `--password-file` with a copy of a cluster's `password` file in another directory still overrides a replaced password (S1141).
 - A Java `Instant` of exactly `Long.MAX_VALUE` microseconds is stored as `infinity` (seen).
 
 ## Needless refusals and stops
