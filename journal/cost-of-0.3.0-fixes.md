@@ -1,11 +1,22 @@
 # The cost of the fixes in 0.3.0
 
-Three alternating runs of 275f6512 (0.2.0) and eb8526e1 on a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host. Every check held, and every run sustained 300,000 transactions/s.
+Three alternating runs of 275f6512 (0.2.0) and 18786304 on a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host. The peak is 300,000 transactions/s. Every check held.
 
 ```
 bin/lockstep bench --scale 1 --duration 60s
 bin/lockstep bench --scale 1 --compute-only --threads 8 --transactions-per-timestamp 15000
 ```
+
+| Figure | 0.2.0 | 18786304 |
+|---|---|---|
+| Cores at the peak | 10.48, 9.58, 9.08 | 9.07, 9.93, 8.84 |
+| Those of the workers | 6.67, 6.50, 6.14 | 6.16, 6.68, 6.03 |
+| Visible p50, ms | 71, 55, 54 | 51, 56, 52 |
+| Visible p99, ms | 132, 147, 121 | 111, 132, 106 |
+| Acknowledgment p99, ms | 89, 94, 79 | 70, 87, 71 |
+| Compute only, million transactions/s | 1.00, 1.06, 1.02 | 1.13, 1.05, 1.25 |
+
+The same comparison with only the earlier fixes was worse:
 
 | Figure | 0.2.0 | eb8526e1 |
 |---|---|---|
@@ -16,8 +27,9 @@ bin/lockstep bench --scale 1 --compute-only --threads 8 --transactions-per-times
 | Acknowledgment p99, ms | 87, 206, 94 | 825, 204, 100 |
 | Compute only, million transactions/s | 1.10, 1.22, 1.19 | 1.08, 1.11, 1.10 |
 
-The peak's cores are unchanged. The compute benchmark's median is 7.5% lower, just below 0.2.0's range; the cause was not looked for. No run of either build met the p99 goal of 100 ms, and one of eb8526e1 missed the promise of 1 s.
-Its delay preceded the acknowledgment, as in the slow runs of both builds, which suggests the host's disk. That is unconfirmed, and three runs cannot rule out a worse tail.
+Neither benchmark shows a cost beyond the host's noise: the compute median was 7.5% below 0.2.0's in one comparison and 11% above it in the other, with no speed work in between.
+No run of any build met the p99 goal of 100 ms, and one of eb8526e1 missed the promise of 1 s. Its delay preceded the acknowledgment, as in the slow runs of both builds, which suggests the host's disk.
+That is unconfirmed, and three runs cannot rule out a worse tail.
 
 These costs are known from the changes, and are unmeasured unless a figure is given.
 
