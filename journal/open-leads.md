@@ -8,7 +8,6 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - A search for the first rows of an order does not read an overflowed cell in a row beyond the limit, whose filter fails in a plain scan.
 - A default of `now()` that begins to fail while a Kafka source runs stores its error until the source restarts.
 - After a change of the key's type, a compacted topic keeps the records of the former key, so a new source may restore deleted rows.
-- After a feed's `FETCH`, an earlier query cursor of the block still returns its older rows (seen).
 - The first read after the promotion of an upgraded standby once lacked the expected rows. Its reply was not recorded, and was probably the documented `57P03`.
 - `--password-file` with a copy of a cluster's `password` file in another directory still overrides a replaced password (S1141).
 - A Java `Instant` of exactly `Long.MAX_VALUE` microseconds is stored as `infinity` (seen).
