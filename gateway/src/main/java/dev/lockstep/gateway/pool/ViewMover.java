@@ -59,10 +59,10 @@ public final class ViewMover {
 
     private ViewPlacement advanceMove(Catalog catalog, int viewId, ViewPlacement placement, String targetPool) {
         Timeline target = pools.openReader(targetPool).timeline();
-        boolean isActive =
-                target.isViewActive(viewId, Math.max(placement.targetVersion(), catalog.getCreationVersion(viewId)));
+        long activationVersion = catalog.getTargetActivationVersion(viewId);
+        boolean isActive = target.isViewActive(viewId, activationVersion);
         FailureCause cause = target.getFailedViews().get(viewId);
-        if (cause != null && (isActive || cause.catalogVersion() >= placement.targetVersion())) {
+        if (cause != null && (isActive || cause.catalogVersion() >= activationVersion)) {
             LOGGER.warn("Canceling the move of viewId={} to pool={}: {}", viewId, targetPool, cause.message());
             return placement.cancelMove();
         }

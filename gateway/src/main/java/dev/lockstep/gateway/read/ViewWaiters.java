@@ -66,7 +66,7 @@ public final class ViewWaiters {
                 .timeline()
                 .getFailedViews()
                 .get(view.id());
-        if (cause != null && cause.catalogVersion() >= placement.targetVersion()) {
+        if (cause != null && cause.catalogVersion() >= catalog.getTargetActivationVersion(view.id())) {
             return LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED,
                     "view \"%s\" cannot be built in pool=%s: %s",

@@ -157,6 +157,11 @@ public final class Catalog {
         return Math.max(getCreationVersion(viewId), getPlacement(viewId).arrivalVersion());
     }
 
+    /** Like {@link #getActivationVersion}, for the pool to which the view is moving. A rebuild restarts that pool's backfill. */
+    public long getTargetActivationVersion(int viewId) {
+        return Math.max(getCreationVersion(viewId), getPlacement(viewId).targetVersion());
+    }
+
     /** Returns the version that gave an existing relation its name, or 0. */
     public long getRenameVersion(int relationId) {
         RelationEntry entry = relations.get(relationId);

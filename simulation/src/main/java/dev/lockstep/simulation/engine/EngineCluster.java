@@ -37,6 +37,7 @@ public final class EngineCluster {
     private final SimulatedCluster cluster;
     private final Map<Address, Gateway> gateways = new HashMap<>();
     private final WorkerLimits workerLimits;
+    private SemanticsVersion semantics = SemanticsVersion.CURRENT;
 
     public EngineCluster(Simulation simulation, EnvironmentDecorator decorator, EngineShape shape) {
         this(simulation, decorator, shape, SimulatedCluster.Site.PRIMARY);
@@ -93,6 +94,16 @@ public final class EngineCluster {
     /** Restarts the workers with this limit instead of random ones. */
     public void setMaxJoinPairs(long limit) {
         workerLimits.setMaxJoinPairs(limit);
+        restartWorkers();
+    }
+
+    /** Restarts the workers with {@code version}, as after an update of the JDK. */
+    public void setSemantics(SemanticsVersion version) {
+        semantics = version;
+        restartWorkers();
+    }
+
+    private void restartWorkers() {
         cluster.getNodes(NodeRole.WORKER).forEach(SimulatedNode::kill);
         cluster.getNodes(NodeRole.WORKER).forEach(SimulatedNode::start);
     }
@@ -107,7 +118,7 @@ public final class EngineCluster {
                         shape.threadCount(), MemoryBudget.createUnlimited())
                 .withStorage(shape.storage())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes())
-                .withDataflow(new DataflowOptions(limits, backfillRowsPerStep, SemanticsVersion.CURRENT))
+                .withDataflow(new DataflowOptions(limits, backfillRowsPerStep, semantics))
                 .withPool(cluster.getPool(process.messenger().getLocalAddress()));
         WorkerNode worker =
                 new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
