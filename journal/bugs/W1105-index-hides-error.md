@@ -12,6 +12,6 @@
 
 **Cost.** `ORDER BY ... LIMIT`, `min` and `max` under such a filter scan the rows that the filter's own indexes leave.
 
-**Limit.** A cell that already holds an error, in a row beyond the limit, is still not read by such a search.
+[W1400](W1400-search-skips-overflowed-cell.md) covers a cell that already holds an error.
 
 **Test.** `IndexTest.reportsTheErrorOfARowBeyondTheLimitWithAndWithoutAnIndex`.

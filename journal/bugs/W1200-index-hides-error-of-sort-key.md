@@ -4,11 +4,14 @@
 
 **How it showed.** `ORDER BY rank, 10 / quantity LIMIT 2` returned rows once `rank` had an index, and failed without it.
 
-**Cause.** The search by the first key checked only that the filter cannot fail. The shards also discarded rows without evaluating a costly later key.
+**Cause.** The search by the first key checked only that the filter cannot fail. The shards also discarded rows without evaluating a costly later key, such as a cast from text.
 
-**Fix.** The search does not apply if a key that the shards evaluate can fail.
+**Fix.** The search does not apply if a key that the shards evaluate can fail. A costly later key that can fail becomes a conjunct of the scan's filter, which is true unless the key is an error.
+A filter's work for each page is already bounded, and the shards still return only their first rows.
 
-**Still open** for a costly later key, such as a cast from text. Sending all rows to the gateway for it was undone, because it made plain queries fail ([R1281](R1281-limit-with-computed-key-exceeds-memory.md)).
-The gateway would have to discard rows as it evaluates their keys. `IndexTest.reportsTheErrorOfACostlyLaterSortKey` is expected to fail.
+**Attempt.** Sending all rows to the gateway for such a key was undone, because it made plain queries fail ([R1281](R1281-limit-with-computed-key-exceeds-memory.md)).
 
-**Test.** `IndexTest.reportsTheErrorOfARowBeyondTheLimitWithAndWithoutAnIndex`.
+**Cost.** Such a query uses no index for its order, and evaluates the key twice for each row. A chunk whose keys exceed a page's work reaches the gateway unreduced.
+A concatenation alone does not count as failing: its limit of 16 Mi characters bounds memory, and PostgreSQL returns the rows too.
+
+**Tests.** `IndexTest.reportsTheErrorOfARowBeyondTheLimitWithAndWithoutAnIndex` and `reportsTheErrorOfACostlyLaterSortKey`.

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.state.chunk.StoredIndexes;
-import dev.lockstep.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -234,15 +237,63 @@ final class IndexTest {
                 .hasMessageContaining("division by zero");
     }
 
-    @Test
-    @KnownBug(id = "W1200", failure = "Expecting code to raise a throwable")
-    void reportsTheErrorOfACostlyLaterSortKey() {
-        createPostings("PRIMARY KEY", 1000);
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void reportsTheErrorOfACostlyLaterSortKey(String key) {
+        createPostings(key, 20_000);
+        runScript(session, "CREATE MATERIALIZED VIEW copies AS TABLE postings");
+        String query = "SELECT id FROM %s ORDER BY id DESC, %s 10 / ((id - 5)::text || '0')::integer LIMIT 3";
 
-        assertThatThrownBy(() -> runScript(
-                        session,
-                        "SELECT id FROM postings ORDER BY id DESC, 10 / ((id - 5)::text || '0')::integer LIMIT 3"))
-                .hasMessageContaining("division by zero");
+        for (String statement : List.of("SELECT 1", "CREATE INDEX ON postings (id); CREATE INDEX ON copies (id)")) {
+            runScript(session, statement);
+            for (String relation : List.of("postings", "copies")) {
+                for (String middleKey : List.of("", "lower(reference),")) {
+                    assertThatThrownBy(() -> runScript(session, query.formatted(relation, middleKey)))
+                            .hasMessageContaining("division by zero");
+                }
+                assertThat(runScript(session, query.formatted(relation + " WHERE nullif(id, 5) < 9", "")))
+                        .containsExactly("8", "7", "6");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "CREATE INDEX ON accounts (id); CREATE INDEX ON accounts (rank)"})
+    void reportsAnOverflowedCellBeyondTheLimit(String statement) {
+        runScript(session, "CREATE TABLE accounts (id integer PRIMARY KEY, rank integer, balance integer)");
+        runScript(session, "INSERT INTO accounts SELECT id, nullif(id, 5), 1 FROM generate_series(1, 30000) id");
+        runScript(session, statement);
+        addToBalance(5, Integer.MAX_VALUE);
+        long overflowTimestamp = engine.backend.getTimestamp();
+        List<String> queries = List.of(
+                "SELECT id FROM accounts WHERE balance > 0 ORDER BY id DESC LIMIT 1",
+                "SELECT max(id) FROM accounts WHERE balance > 0",
+                "SELECT id FROM accounts ORDER BY id DESC, balance LIMIT 1",
+                "SELECT id FROM accounts ORDER BY id DESC, balance::text LIMIT 1",
+                "SELECT id FROM accounts WHERE (balance > 0 AND rank = 30000) OR rank = 0");
+
+        for (String query : queries) {
+            assertThatThrownBy(() -> runScript(session, query), query).hasMessageContaining("out of range");
+        }
+        assertThat(runScript(session, "SELECT id, balance FROM accounts ORDER BY id DESC LIMIT 1"))
+                .hasSize(1);
+        addToBalance(5, -1);
+        for (String query : queries) {
+            assertThat(runScript(session, query)).as(query).containsExactly("30000");
+            assertThatThrownBy(() -> runScript(session, query + " AS OF " + overflowTimestamp), query)
+                    .hasMessageContaining("out of range");
+        }
+    }
+
+    private void addToBalance(long id, long amount) {
+        TableDefinition table = engine.backend.getCachedCatalog().getTable("accounts").definition();
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        new ChangeDraft(table, () -> TargetTable.of(table), builder)
+                .putValue(ChangeDraft.Role.KEY, 0, id)
+                .putValue(ChangeDraft.Role.ADDEND, 2, amount)
+                .appendUpdate();
+        builder.commitTransaction();
+        engine.backend.runStep(1, List.of(builder.buildSegment()), null);
     }
 
     @Test

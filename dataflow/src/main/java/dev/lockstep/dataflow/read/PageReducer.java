@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Applies a {@link Reduction} to the rows of one page, which have the relation's {@code columns}. */
 record PageReducer(Batch rows, List<Integer> columns, ValuePool pool) {
@@ -38,6 +37,10 @@ record PageReducer(Batch rows, List<Integer> columns, ValuePool pool) {
 
     private Batch selectFirstRows(Reduction.FirstRows first) {
         BitSet errorRows = new BitSet();
+        // A sort key that the reduction omits may read a cell that holds an error.
+        for (long[] words : rows.getColumns()) {
+            markErrors(words, errorRows);
+        }
         IntComparator order = first.ordering().stream()
                 .map(key -> createComparator(key, errorRows))
                 .reduce(IntComparator::thenComparing)
@@ -62,10 +65,16 @@ record PageReducer(Batch rows, List<Integer> columns, ValuePool pool) {
 
     private IntComparator createComparator(SortKey key, BitSet errorRows) {
         long[] words = evaluateColumn(key.expression());
-        IntStream.range(0, rows.getRowCount())
-                .filter(row -> Words.isError(words[row]))
-                .forEach(errorRows::set);
+        markErrors(words, errorRows);
         LongComparator order = SortOrder.createComparator(key, pool);
         return (left, right) -> order.compare(words[left], words[right]);
+    }
+
+    private void markErrors(long[] words, BitSet errorRows) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (Words.isError(words[row])) {
+                errorRows.set(row);
+            }
+        }
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The expressions refer to the relation's columns, all of which the scan returns, and have a bounded cost.
  */
 public sealed interface Reduction {
-    /** Only the first {@code limit} rows by {@code ordering} matter, with their ties, and those whose sort key is an error. */
+    /** Only the first {@code limit} rows by {@code ordering} matter, with their ties, and those with an error in a sort key or a cell. */
     record FirstRows(List<SortKey> ordering, int limit) implements Reduction {}
 
     /**

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.read;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.index.IndexConditions;
 import dev.lockstep.dataflow.index.RowIndexes;
+import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.value.WordComparator;
@@ -18,16 +19,23 @@ final class RowSearch {
     /** Bounds the time of the page to a few milliseconds. */
     private static final int MAX_CANDIDATE_COUNT = 1 << 15;
 
+    private static final int MAX_OVERFLOWED_CELL_COUNT = 1024;
     private static final int GROWTH_FACTOR = 8;
     private static final int FILTERED_SCAN_ROW_COUNT = 4096;
 
     private final StateStore store;
     private final ViewSource source;
     private final ReadRequest request;
+    private final @Nullable KeyedTable table;
+
+    /** The filter or a sort key may fail for these rows, wherever an index or the order puts them. */
+    private IntSet overflowedRows = IntSet.of();
 
     private boolean isPending;
 
-    RowSearch(StateStore store, ViewSource source, ReadRequest request) {
+    /** {@code table} is that of {@code source}, or null for a view. */
+    RowSearch(StateStore store, ViewSource source, @Nullable KeyedTable table, ReadRequest request) {
+        this.table = table;
         this.store = store;
         this.source = source;
         this.request = request;
@@ -36,6 +44,12 @@ final class RowSearch {
     /** Returns at least the stored rows that the request needs, or null if the search {@link #isPending} or all rows must be scanned. */
     @Nullable
     Batch findRows(@Nullable RowIndexes indexes, SearchCache<ExtremeRowScan> scans) {
+        IntSet found =
+                table == null ? overflowedRows : table.findOverflowedRows(request.timestamp(), MAX_OVERFLOWED_CELL_COUNT);
+        if (found == null) {
+            return null;
+        }
+        overflowedRows = found;
         Reduction.FirstRows first = Reduction.findColumnOrder(request.reduction(), request.filter());
         Batch rows = indexes == null ? null : lookUpRows(indexes, first);
         return rows != null || first == null ? rows : scanFirstRows(first, scans);
@@ -69,7 +83,7 @@ final class RowSearch {
 
     private @Nullable Batch lookUpCandidates(RowIndexes indexes, IndexConditions conditions, int maxCount) {
         IntSet candidates = indexes.findCandidates(conditions, request.timestamp(), maxCount);
-        return candidates == null ? null : readRows(candidates);
+        return candidates == null ? null : readWithOverflowedRows(candidates);
     }
 
     private @Nullable Batch scanFirstRows(Reduction.FirstRows first, SearchCache<ExtremeRowScan> scans) {
@@ -103,7 +117,12 @@ final class RowSearch {
             }
         }
         found.otherRows().addAll(found.orderedRows());
-        return readRows(found.otherRows());
+        return readWithOverflowedRows(found.otherRows());
+    }
+
+    private Batch readWithOverflowedRows(IntSet rowIds) {
+        rowIds.addAll(overflowedRows);
+        return readRows(rowIds);
     }
 
     private Batch readRows(IntSet rowIds) {

@@ -153,13 +153,13 @@ public final class ShardReader {
             case KeyedTable table -> {
                 Prescan.SortedRows candidates = findPrescannedRows(table, request);
                 yield candidates == null
-                        ? readSource(table.getSource(), request)
+                        ? readSource(table.getSource(), table, request)
                         : buildPage(
                                 request,
                                 candidates.getCount(),
                                 page -> readCandidates(table, candidates, request, page));
             }
-            case null -> readSource(sources.getSource(request.relationId(), request.timestamp()), request);
+            case null -> readSource(sources.getSource(request.relationId(), request.timestamp()), null, request);
         };
     }
 
@@ -495,9 +495,9 @@ public final class ShardReader {
         }
     }
 
-    private ReadPage readSource(ViewSource source, ReadRequest request) {
+    private ReadPage readSource(ViewSource source, @Nullable KeyedTable table, ReadRequest request) {
         Batch rows = new Batch(source.table().getLayout().getWidth());
-        RowSearch search = new RowSearch(store, source, request);
+        RowSearch search = new RowSearch(store, source, table, request);
         Batch found = request.position() != ReadRequest.START ? null : findRows(source, request, search, rows);
         if (search.isPending()) {
             snapshots.renewLease(request.timestamp(), Map.of());

@@ -100,6 +100,11 @@ public final class KeyedTable extends BaseTable {
         });
     }
 
+    /** See {@link OverflowSums#findRows}. */
+    public @Nullable IntSet findOverflowedRows(long timestamp, int maxCount) {
+        return overflowSums.findRows(timestamp, maxCount);
+    }
+
     /** Returns the stored rows, which the caller must not modify. */
     public RowTable getRows() {
         return rows;
@@ -334,7 +339,7 @@ public final class KeyedTable extends BaseTable {
     @Override
     void drop() {
         store.dropTable(rows.getName());
-        store.dropTable(OverflowSums.getStateName(getDefinition().id()));
+        overflowSums.dropState();
     }
 
     @Override

@@ -15,9 +15,12 @@ import dev.lockstep.expression.value.FixedPoint;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exact sums of a keyed table's cells that additions have taken out of their column's range. Such a cell holds
@@ -34,6 +37,9 @@ public final class OverflowSums {
     private final RowTable rows;
     private final String stateName;
     private final long[] sumKey;
+
+    /** The last timestamp at which a cell lost its overflow, or 0 if none has since the state was restored. */
+    private long lastRemovalTimestamp;
 
     OverflowSums(StateStore store, int tableId, RowTable rows) {
         this.store = store;
@@ -98,6 +104,18 @@ public final class OverflowSums {
         }
     }
 
+    /** Returns the ids of at least the rows that had an overflowed cell at {@code timestamp}, or null if they are unknown or exceed {@code maxCount} cells. */
+    @Nullable
+    IntSet findRows(long timestamp, int maxCount) {
+        RowTable sums = store.findTable(stateName);
+        if (timestamp < lastRemovalTimestamp || (sums != null && sums.getRowCount() > maxCount)) {
+            return null;
+        }
+        IntSet found = new IntOpenHashSet();
+        forEachCell((row, _) -> found.add((int) row));
+        return found;
+    }
+
     /** Returns the sum of the hashes of all keys and sums, each of which starts with {@code seed}. */
     long computeChecksum(long seed) {
         RowTable sums = store.findTable(stateName);
@@ -120,6 +138,15 @@ public final class OverflowSums {
         if (findSum(row, column) != OVERFLOW) {
             RowTable sums = requireNonNull(store.findTable(stateName));
             sums.remove(sums.find(sumKey));
+            lastRemovalTimestamp = store.getTimestamp();
+        }
+    }
+
+    /** Drops all sums. The table's rows stay readable at earlier timestamps. */
+    void dropState() {
+        if (store.findTable(stateName) != null) {
+            store.dropTable(stateName);
+            lastRemovalTimestamp = store.getTimestamp();
         }
     }
 

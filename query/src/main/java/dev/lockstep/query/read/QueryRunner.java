@@ -117,7 +117,7 @@ public final class QueryRunner {
                 snapshot.catalog(),
                 queryPlan,
                 reductions,
-                scan -> openScan(scan.relationId(), scan.filter(), scan.columns(), reductions.findReduction(scan)),
+                scan -> openScan(scan.relationId(), reductions.getCheckedFilter(scan), scan.columns(), reductions.findReduction(scan)),
                 this::fetchRelationSizes,
                 pool);
         meter.addHeapGauge(scheduler::getSizeBytes);

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Describes how the shards read each relation of an ad hoc query. {@code shards} supply the sizes of the indexes. */
 record ScanExplainer(Catalog catalog, List<ShardStatistics> shards) {
@@ -41,7 +40,7 @@ record ScanExplainer(Catalog catalog, List<ShardStatistics> shards) {
                     .filter(target -> queryPlan.scans().get(target.scanIndex()).equals(scan))
                     .map(target -> scan.columns().get(target.column()))
                     .toList();
-            List<String> methods = listMethods(scan, reductions.findReduction(scan), joinedColumns);
+            List<String> methods = listMethods(scan, reductions, joinedColumns);
             if (!methods.isEmpty()) {
                 lines.add("Ad hoc: Read %s %s"
                         .formatted(catalog.getRelation(scan.relationId()).name(), String.join(", ", methods)));
@@ -50,7 +49,8 @@ record ScanExplainer(Catalog catalog, List<ShardStatistics> shards) {
         return lines;
     }
 
-    private List<String> listMethods(ScanRequest scan, @Nullable Reduction reduction, List<Integer> joinedColumns) {
+    private List<String> listMethods(ScanRequest scan, ScanReductions reductions, List<Integer> joinedColumns) {
+        Reduction reduction = reductions.findReduction(scan);
         CatalogRelation relation = catalog.getRelation(scan.relationId());
         boolean isKeyless =
                 relation instanceof CatalogTable table && !table.definition().hasPrimaryKey();
@@ -61,7 +61,7 @@ record ScanExplainer(Catalog catalog, List<ShardStatistics> shards) {
                         ? ChunkKeys.selectIndexes(indexes, relation.columns(), conditions)
                         : RowIndexes.selectIndexes(indexes, conditions))
                 .forEach(index -> purposes.put(index, "filtered by"));
-        Reduction.FirstRows ordered = Reduction.findColumnOrder(reduction, scan.filter());
+        Reduction.FirstRows ordered = Reduction.findColumnOrder(reduction, reductions.getCheckedFilter(scan));
         if (ordered != null && ordered.ordering().getFirst().expression() instanceof ColumnReference column) {
             (isKeyless
                             ? ChunkKeys.selectOrderedIndex(indexes, conditions, column)

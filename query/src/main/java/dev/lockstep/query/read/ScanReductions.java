@@ -12,7 +12,9 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.ScanRequest;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -39,8 +41,13 @@ final class ScanReductions {
 
     private final Map<Integer, ReducedScan> scansByRelation = new HashMap<>();
 
-    /** {@code reduction} is valid for the rows that pass {@code conjuncts}, and reads {@code expressions}. */
-    private record ReducedScan(List<Expression> conjuncts, List<Expression> expressions, Reduction reduction) {}
+    /**
+     * {@code reduction} is valid for the rows that pass {@code conjuncts} and {@code keyCheck}, and reads {@code expressions}.
+     *
+     * @param keyCheck true, or the error of a sort key that {@code reduction} does not evaluate
+     */
+    private record ReducedScan(
+            List<Expression> conjuncts, Expression keyCheck, List<Expression> expressions, Reduction reduction) {}
 
     /** Assigns each part of an aggregate's arguments to the keys or the aggregated columns. */
     private static final class GroupAnalysis {
@@ -131,9 +138,18 @@ final class ScanReductions {
                 : null;
     }
 
+    /** Returns the filter with which the shards must run {@code request}, so that its reduction discards no row whose sort key fails. */
+    Expression getCheckedFilter(ScanRequest request) {
+        ReducedScan scan = scansByRelation.get(request.relationId());
+        return scan == null || scan.keyCheck.equals(Expressions.TRUE) || findReduction(request) == null
+                ? request.filter()
+                : Expressions.and(request.filter(), scan.keyCheck);
+    }
+
     private void addScan(LogicalPlan consumer, ScanQuery scan) {
         UnaryOperator<Expression> inliner = expression -> Expressions.substituteColumns(expression, scan.projections());
-        Reduction reduction = switch (LogicalPlans.mapExpressions(consumer, inliner)) {
+        LogicalPlan inlined = LogicalPlans.mapExpressions(consumer, inliner);
+        Reduction reduction = switch (inlined) {
             case LogicalPlan.Aggregate aggregate -> reduceAggregate(aggregate);
             case LogicalPlan.TopK top
             when top.partitionKeys().isEmpty() && top.limit() <= MAX_LIMIT - top.offset() ->
@@ -145,10 +161,31 @@ final class ScanReductions {
                 case Reduction.FirstRows first -> Lists.transform(first.ordering(), SortKey::expression);
                 case Reduction.Groups groups -> ImmutableList.copyOf(Iterables.concat(groups.keys(), groups.columns()));
             };
+            Expression keyCheck = inlined instanceof LogicalPlan.TopK top
+                    ? createKeyCheck(top.ordering().subList(expressions.size(), top.ordering().size()))
+                    : Expressions.TRUE;
             scansByRelation.put(
                     scan.relationId(),
-                    new ReducedScan(Expressions.splitConjuncts(scan.filter()), expressions, reduction));
+                    new ReducedScan(Expressions.splitConjuncts(scan.filter()), keyCheck, expressions, reduction));
         }
+    }
+
+    /** Returns a predicate that is true unless one of {@code keys} fails. As part of a filter, its work for each page is bounded. */
+    private static Expression createKeyCheck(List<SortKey> keys) {
+        return Expressions.and(keys.stream()
+                .map(SortKey::expression)
+                .filter(ScanReductions::hasDataError)
+                .map(ErrorChecks::createCheck)
+                .toList());
+    }
+
+    /** Returns whether {@code key} can fail other than at the length limit of a concatenation, which bounds only the memory of its evaluation. */
+    private static boolean hasDataError(Expression key) {
+        return Expressions.isFallible(Expressions.transform(
+                key,
+                node -> node instanceof Expression.Call call && call.function() == ScalarFunction.CONCATENATE
+                        ? new Expression.Coalesce(call.arguments(), call.type())
+                        : node));
     }
 
     /** Returns the column whose words {@code expression} yields, or else the expression. */
