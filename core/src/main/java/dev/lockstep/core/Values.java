@@ -119,7 +119,11 @@ public final class Values {
 
     private static long fromInstant(Instant instant) {
         long micros = Math.multiplyExact(instant.getEpochSecond(), MICROS_PER_SECOND);
-        return Math.addExact(micros, (instant.getNano() + 500) / 1000);
+        long word = Math.addExact(micros, (instant.getNano() + 500) / 1000);
+        if (word <= Words.NEGATIVE_INFINITY || word == Words.INFINITY) {
+            throw new ArithmeticException("instant=%s has no finite word".formatted(instant));
+        }
+        return word;
     }
 
     private static UUID toUuid(byte[] bytes) {

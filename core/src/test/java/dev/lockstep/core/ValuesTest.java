@@ -1,11 +1,14 @@
 package dev.lockstep.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.UUID;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -28,6 +31,20 @@ final class ValuesTest {
         assertRoundTrip(DataType.TIMESTAMPTZ, Instant.parse("2027-01-06T07:00:00.123Z"));
         assertRoundTrip(DataType.INTERVAL, new Interval(0, 0, -1), new Interval(1, -2, 3));
         assertRoundTrip(DataType.UUID, new UUID(-1, 5));
+    }
+
+    @Test
+    void refusesAFiniteTimeWhoseWordIsReserved() {
+        for (long micros : new long[] {Words.INFINITY, Words.NEGATIVE_INFINITY, Words.NEGATIVE_INFINITY - 1}) {
+            Instant instant = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+
+            assertThatThrownBy(() -> Values.toWord(instant, DataType.TIMESTAMPTZ, pool))
+                    .isInstanceOf(ArithmeticException.class);
+            assertThatThrownBy(() ->
+                            Values.toWord(LocalDateTime.ofInstant(instant, ZoneOffset.UTC), DataType.TIMESTAMP, pool))
+                    .isInstanceOf(ArithmeticException.class);
+        }
+        assertRoundTrip(DataType.TIMESTAMPTZ, Instant.MIN, Instant.MAX);
     }
 
     @Test
