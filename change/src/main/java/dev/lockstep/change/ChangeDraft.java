@@ -250,7 +250,11 @@ public final class ChangeDraft {
             }
             deferredColumns.set(column);
         }
-        putWord(Role.VALUE, column, ValueChecker.checkDefault(table, column, evaluator.evaluate(columnWords)));
+        if (timeDependentDefaults.get(column) && target.get().checkMillis() == 0) {
+            roles[column] = Role.VALUE;
+        } else {
+            putWord(Role.VALUE, column, ValueChecker.checkDefault(table, column, evaluator.evaluate(columnWords)));
+        }
         if (timeDependentDefaults.get(column)) {
             columnWords[column] = defaultFingerprints[column];
         }

@@ -58,6 +58,27 @@ class FailingDefaultTest {
         assertThat(client.query("TABLE " + name).toList()).hasSize(1);
     }
 
+    @Test
+    void acceptsADefaultThatFailsOnlyInThePast() {
+        client.execute("CREATE TABLE %s (id int, created int NOT NULL DEFAULT sqrt(extract(year FROM now()) - 2000))"
+                .formatted(name));
+        TestHttpClient http = cluster.createHttpClient(1);
+
+        assertThat(http.post(http.openEpoch(name, 1) + 1, formatLine("")).body())
+                .doesNotContain("created");
+        try (Producer producer = client.createProducer(name + "_java")) {
+            producer.beginTransaction()
+                    .insert(client.getTable(name))
+                    .set("id", 2)
+                    .commit()
+                    .join();
+        }
+
+        assertThat(client.query("SELECT id FROM %s WHERE created BETWEEN 1 AND 20".formatted(name))
+                        .toList())
+                .hasSize(2);
+    }
+
     private String formatLine(String furtherFields) {
         return "{'changes':[{'op':'insert','table':'%s','row':{'id':1%s}}]}\n".formatted(name, furtherFields);
     }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param minInsertWidth omitted last columns from this index on are left to the workers, so that a retry has the same
  *     content after such a column was added
  * @param checkMillis the {@code now()} for which an omitted column's default must be valid; 0 if an insert may repeat an applied one, since its
- *     encoding must then not depend on the time
+ *     encoding must then not depend on the time, and only the gateway checks a default that uses {@code now()}
  */
 public record TargetTable(TableDefinition definition, List<Expression> defaults, int minInsertWidth, long checkMillis) {
     /** Creates a table for inserts that repeat no applied one. */
