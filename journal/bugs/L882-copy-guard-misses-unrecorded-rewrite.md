@@ -8,8 +8,9 @@
 
 **Fix.** If a copied table has no known successor, each table that is newer than the named snapshot counts as one.
 
-**Limit.** Without a named snapshot, the catalog of an `AS OF` does not tell which tables are newer. That leaves a rewrite by 0.2.0 within the minute before the block.
+Without a named snapshot, the catalog of an `AS OF` does not tell which tables are newer. There, each table that 0.2.0 has stored with a higher id than the copied one counts. Before that was added,
+such a block lost a row right after a real upgrade; it now gets `40001`.
 
 **Cost.** After such a copy from a dropped table, removing or overwriting rows of any newer table gets `40001`, which names the remedy: `AS OF` on the copy.
 
-**Test.** `AsOfCopyTest.guardsATableThatMayHaveReplacedTheSourceWithoutARecord`. It drops and creates the tables, which gives the catalog of such a rewrite.
+**Test.** `AsOfCopyTest.guardsATableThatMayHaveReplacedTheSourceWithoutARecord`. It drops and creates the tables, which gives the catalog of such a rewrite. `TransactionBindingsTest` covers the plain `AS OF`.

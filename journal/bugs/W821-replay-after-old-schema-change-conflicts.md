@@ -8,11 +8,11 @@
 
 **Fix.** The table itself keeps its last 100 replaced defaults, and its dropped columns never count.
 
-**Limit.** Release 0.2.0 has not recorded its defaults. That matters only for a replay, in the 10 minutes after the upgrade, of what a producer with such a default wrote before it.
+Release 0.2.0 has not recorded its defaults, so a table that it stored is marked when it is decoded. A mismatch on such a table gets `OUTCOME_UNKNOWN` if the original precedes the last start of the cluster, as each write of 0.2.0 does.
+With a producer of 0.2.0 that had outlived a default by 13 minutes, the replay after the upgrade got `SEQUENCE_CONFLICT` before this, and `OUTCOME_UNKNOWN` with it. A later replay with other content still got `SEQUENCE_CONFLICT`.
 
-Three remedies were weighed from the code, and none was built. No log entry names the release that wrote it, so the gateway cannot single out those originals. Doubting every table of 0.2.0 after each gateway's start
-would replace `SEQUENCE_CONFLICT` by `OUTCOME_UNKNOWN` for good. Storing all tables again at the upgrade would mark them for just 10 minutes, but needs a catalog change that a standby and a full sequencer cannot make.
+**Wrong guess.** This part first stayed open, because no log entry names its release. The start of the epoch is a sufficient bound.
 
-**Cost.** One more field in version 6 of the catalog's format.
+**Cost.** One more field in version 6 of the catalog's format. For 10 minutes after each start of the whole cluster, a Java replay with other content on a table of 0.2.0 gets `OUTCOME_UNKNOWN`, if its original precedes that start.
 
-**Test.** `DroppedTablesTest`, whose `suspectsADefaultThatAnEarlierReleaseHasReplaced` is expected to fail.
+**Test.** `DroppedTablesTest`.

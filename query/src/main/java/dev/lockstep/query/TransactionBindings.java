@@ -107,16 +107,22 @@ final class TransactionBindings {
         if (copiedTables.containsKey(destroyed.id())) {
             return;
         }
-        // A rewrite by release 0.2.0 has not recorded its original, and a named snapshot can precede it.
-        boolean isNewerThanSource = source.stored() != null && !hasVersionOf(destroyed, source.catalog());
         for (CatalogTable copied : copiedTables.values()) {
-            if (isSuccessor(destroyed, copied) || (isNewerThanSource && !hasVersionOf(copied, committed))) {
+            if (isSuccessor(destroyed, copied)
+                    || (mayBeUnrecordedRewrite(destroyed, copied, source) && !hasVersionOf(copied, committed))) {
                 throw WriteFailure.forConflict(
                                 "table \"%s\" was replaced after the timestamp at which the transaction has copied it"
                                         .formatted(copied.name()))
                         .toException();
             }
         }
+    }
+
+    /** A rewrite by release 0.2.0 has not recorded its original. Only a named snapshot's catalog lacks the tables that are newer than its timestamp. */
+    private static boolean mayBeUnrecordedRewrite(CatalogTable table, CatalogTable copied, Snapshot source) {
+        return source.stored() != null
+                ? !hasVersionOf(table, source.catalog())
+                : source.isAsOf() && table.evolution().hasUnrecordedChanges() && table.getOriginalId() > copied.id();
     }
 
     /** Returns whether {@code table} has the name of {@code earlier}, or is a recorded rewrite of it. */

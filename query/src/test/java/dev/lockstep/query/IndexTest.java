@@ -286,7 +286,8 @@ final class IndexTest {
     }
 
     private void addToBalance(long id, long amount) {
-        TableDefinition table = engine.backend.getCachedCatalog().getTable("accounts").definition();
+        TableDefinition table =
+                engine.backend.getCachedCatalog().getTable("accounts").definition();
         ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
         new ChangeDraft(table, () -> TargetTable.of(table), builder)
                 .putValue(ChangeDraft.Role.KEY, 0, id)

@@ -44,8 +44,9 @@ final class RowSearch {
     /** Returns at least the stored rows that the request needs, or null if the search {@link #isPending} or all rows must be scanned. */
     @Nullable
     Batch findRows(@Nullable RowIndexes indexes, SearchCache<ExtremeRowScan> scans) {
-        IntSet found =
-                table == null ? overflowedRows : table.findOverflowedRows(request.timestamp(), MAX_OVERFLOWED_CELL_COUNT);
+        IntSet found = table == null
+                ? overflowedRows
+                : table.findOverflowedRows(request.timestamp(), MAX_OVERFLOWED_CELL_COUNT);
         if (found == null) {
             return null;
         }

@@ -67,6 +67,7 @@ public final class RowFilter {
     /** Returns the exception for a row on which a filter yields {@code errorWord}. */
     public static LockstepException createFailure(long errorWord) {
         ErrorCode code = Words.toError(errorWord);
-        return LockstepException.format(code, "%s: an expression fails for a row with error=%s", code.getDescription(), code.getWireName());
+        return LockstepException.format(
+                code, "%s: an expression fails for a row with error=%s", code.getDescription(), code.getWireName());
     }
 }

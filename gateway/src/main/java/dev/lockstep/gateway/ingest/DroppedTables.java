@@ -21,6 +21,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.TableEvolution;
 import dev.lockstep.plan.collection.PersistentMap;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.RemovedTables;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -132,6 +133,18 @@ public record DroppedTables(
                             || defaults.stream()
                                     .anyMatch(replaced -> given == null || given.get(replaced.columnIndex()));
                 });
+    }
+
+    /**
+     * Returns whether release 0.2.0 may have applied a write to these tables at {@code timestamp}, with a default that no definition records. An upgrade
+     * begins an epoch, so a write in the last one of {@code history} is newer.
+     */
+    boolean hasUnrecordedDefault(Set<Integer> tableIds, long timestamp, Catalog catalog, ClusterHistory history) {
+        return (history.epochs().isEmpty()
+                        || timestamp <= history.epochs().getLast().previousTimestamp())
+                && streamVersions(catalog)
+                        .anyMatch(table -> tableIds.contains(table.id())
+                                && table.evolution().hasUnrecordedChanges());
     }
 
     /** Returns whether one of the tables, or a table with its name, has had other columns or defaults since {@code timestamp}. */

@@ -306,7 +306,12 @@ final class RetryResolver {
                     Catalog catalog = service.catalogs.getCatalog();
                     return service.loadDroppedTables(catalog)
                             .thenApply(dropped -> dropped.hasChangedTable(hashes.getTableIds(), sinceTimestamp, catalog)
-                                    || dropped.hasAmbiguousTable(hashes.getTableIds(), catalog, givenColumns));
+                                    || dropped.hasAmbiguousTable(hashes.getTableIds(), catalog, givenColumns)
+                                    || dropped.hasUnrecordedDefault(
+                                            hashes.getTableIds(),
+                                            original.timestamp(),
+                                            catalog,
+                                            service.sequencer.getHistory()));
                 })
                 .thenComposeAsync(
                         isChanged -> failAllCopies(

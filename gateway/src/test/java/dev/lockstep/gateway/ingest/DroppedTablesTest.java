@@ -11,9 +11,10 @@ import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.query.EmbeddedBackend;
-import dev.lockstep.testing.KnownBug;
+import dev.lockstep.sequencer.ClusterHistory;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -41,17 +42,28 @@ final class DroppedTablesTest {
 
     /** Release 0.2.0 has encoded this table {@code t (id int, status text)}, whose default it had changed from 'new' to 'pending'. */
     @Test
-    @KnownBug(id = "W821", failure = "whether a replay may have another default")
     void suspectsADefaultThatAnEarlierReleaseHasReplaced() {
         Catalog catalog = CatalogCodec.decode(HexFormat.of()
                 .parseHex(
                         "03780163cf484d4c492dd267666564622f494cca49d537746365642c6162ca4c61626464642b2e492c292d6603321998"
                                 + "1881220c8c0cff6100280d1638b7f3f4b133b73715302001460037ca1850fc121127"));
-        int tableId = catalog.getTable("t").id();
+        Set<Integer> tableIds = Set.of(catalog.getTable("t").id());
+        ClusterHistory upgraded = ClusterHistory.EMPTY.withEpoch(1, 0).withEpoch(2, 1000);
 
-        assertThat(DroppedTables.EMPTY.hasAmbiguousTable(Set.of(tableId), catalog, declareColumns(tableId, 1)))
-                .as("whether a replay may have another default")
-                .isTrue();
+        for (Catalog stored : List.of(catalog, CatalogCodec.decode(CatalogCodec.encode(catalog)))) {
+            assertThat(stored.getTable("t")).isEqualTo(catalog.getTable("t"));
+            assertThat(DroppedTables.EMPTY.hasUnrecordedDefault(tableIds, 1000, stored, upgraded))
+                    .as("whether a replay may have another default")
+                    .isTrue();
+            assertThat(DroppedTables.EMPTY.hasUnrecordedDefault(tableIds, 1001, stored, upgraded))
+                    .as("the same for a write after the upgrade")
+                    .isFalse();
+        }
+        Catalog current = CatalogCodec.decode(CatalogCodec.encode(execute("CREATE TABLE t (id int)")));
+        assertThat(DroppedTables.EMPTY.hasUnrecordedDefault(
+                        Set.of(current.getTable("t").id()), 1000, current, upgraded))
+                .as("the same for a table of this release")
+                .isFalse();
     }
 
     private static PersistentMap<Integer, BitSet> declareColumns(int tableId, int columnCount) {

@@ -119,7 +119,13 @@ public record CatalogTable(
                 newId == id() && evolution.originalId() == 0
                         ? TableEvolution.NONE
                         : new TableEvolution(
-                                List.of(), 0, List.of(), getOriginalSchemaHash(), getOriginalId(), List.of()));
+                                List.of(),
+                                0,
+                                List.of(),
+                                getOriginalSchemaHash(),
+                                getOriginalId(),
+                                List.of(),
+                                evolution.hasUnrecordedChanges()));
     }
 
     /** Returns the literal that an added column has in the rows from before its addition. */

@@ -1,5 +1,6 @@
 package dev.lockstep.plan.catalog;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.ByteReader;
@@ -7,6 +8,7 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCodec;
+import dev.lockstep.expression.Expressions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,8 @@ import java.util.TreeMap;
  * @param originalSchemaHash that of the definition with which the table was created, or 0 if it still has that
  * @param originalId the id of the first table of the rewrites that have led to this one, or 0 if there were none
  * @param earlierDefaults the last defaults that SET DEFAULT and DROP DEFAULT have replaced, with which a client may still write
+ * @param hasUnrecordedChanges whether release 0.2.0, which recorded neither {@code originalId} nor {@code earlierDefaults}, has stored the table or one
+ *     from which it was rewritten
  */
 public record TableEvolution(
         List<Expression> initialValues,
@@ -30,11 +34,15 @@ public record TableEvolution(
         List<EarlierSchema> earlierSchemas,
         long originalSchemaHash,
         int originalId,
-        List<EarlierDefault> earlierDefaults) {
-    public static final TableEvolution NONE = new TableEvolution(List.of(), 0, List.of(), 0, 0, List.of());
+        List<EarlierDefault> earlierDefaults,
+        boolean hasUnrecordedChanges) {
+    public static final TableEvolution NONE = new TableEvolution(List.of(), 0, List.of(), 0, 0, List.of(), false);
     public static final int MAX_DEFAULT_COUNT = 100;
 
     public static final int MAX_SCHEMA_COUNT = 1000;
+
+    /** Encodes {@link #hasUnrecordedChanges} as the last element of the earlier defaults. */
+    private static final EarlierDefault UNRECORDED_MARKER = new EarlierDefault(Integer.MAX_VALUE, Expressions.TRUE);
 
     /**
      * @param schemaHash see {@link TableDefinition#computeSchemaHash}
@@ -56,7 +64,8 @@ public record TableEvolution(
                 earlierSchemas,
                 originalSchemaHash,
                 originalId,
-                List.copyOf(defaults.subList(Math.max(0, defaults.size() - MAX_DEFAULT_COUNT), defaults.size())));
+                List.copyOf(defaults.subList(Math.max(0, defaults.size() - MAX_DEFAULT_COUNT), defaults.size())),
+                hasUnrecordedChanges);
     }
 
     /** Records a change. A definition is forgotten once one of its names denotes another column, because its writer would miss that column. */
@@ -76,7 +85,8 @@ public record TableEvolution(
                 removeOutdatedSchemas(schemas, newNames),
                 originalSchemaHash == 0 ? before.computeSchemaHash() : originalSchemaHash,
                 originalId,
-                earlierDefaults);
+                earlierDefaults,
+                hasUnrecordedChanges);
     }
 
     /** Omits the definitions in which one of {@code newNames} denotes another column. The lost names of those pass to their predecessors. */
@@ -111,7 +121,13 @@ public record TableEvolution(
 
     TableEvolution withColumns(List<Expression> newInitialValues, int newReservedCount) {
         return new TableEvolution(
-                newInitialValues, newReservedCount, earlierSchemas, originalSchemaHash, originalId, earlierDefaults);
+                newInitialValues,
+                newReservedCount,
+                earlierSchemas,
+                originalSchemaHash,
+                originalId,
+                earlierDefaults,
+                hasUnrecordedChanges);
     }
 
     /** Returns the names that columns have in {@code table} and not in {@code other}. */
@@ -135,23 +151,34 @@ public record TableEvolution(
                                         writer.writeVarint(lost.columnIndex).writeString(lost.name)));
         writer.writeLong(originalSchemaHash).writeVarint(originalId);
         writer.writeList(
-                earlierDefaults,
+                hasUnrecordedChanges
+                        ? ImmutableList.copyOf(Iterables.concat(earlierDefaults, List.of(UNRECORDED_MARKER)))
+                        : earlierDefaults,
                 (replaced, _) -> ExpressionCodec.write(replaced.value, writer.writeVarint(replaced.columnIndex)));
     }
 
     static TableEvolution readFrom(ByteReader reader, int formatVersion) {
-        return new TableEvolution(
-                reader.readList(ExpressionCodec::read),
-                reader.readVarintAsInt(),
-                reader.readList(_ -> new EarlierSchema(
-                        reader.readLong(),
-                        reader.readString(),
-                        reader.readList(_ -> new ColumnName(reader.readVarintAsInt(), reader.readString())))),
+        List<Expression> initialValues = reader.readList(ExpressionCodec::read);
+        int reservedCount = reader.readVarintAsInt();
+        List<EarlierSchema> schemas = reader.readList(_ -> new EarlierSchema(
                 reader.readLong(),
-                formatVersion >= 6 ? reader.readVarintAsInt() : 0,
-                formatVersion >= 6
-                        ? reader.readList(
-                                _ -> new EarlierDefault(reader.readVarintAsInt(), ExpressionCodec.read(reader)))
-                        : List.of());
+                reader.readString(),
+                reader.readList(_ -> new ColumnName(reader.readVarintAsInt(), reader.readString()))));
+        long originalSchemaHash = reader.readLong();
+        if (formatVersion < 6) {
+            return new TableEvolution(initialValues, reservedCount, schemas, originalSchemaHash, 0, List.of(), true);
+        }
+        int originalId = reader.readVarintAsInt();
+        List<EarlierDefault> defaults = new ArrayList<>(
+                reader.readList(_ -> new EarlierDefault(reader.readVarintAsInt(), ExpressionCodec.read(reader))));
+        boolean hasMarker = defaults.remove(UNRECORDED_MARKER);
+        return new TableEvolution(
+                initialValues,
+                reservedCount,
+                schemas,
+                originalSchemaHash,
+                originalId,
+                List.copyOf(defaults),
+                hasMarker);
     }
 }

@@ -117,7 +117,11 @@ public final class QueryRunner {
                 snapshot.catalog(),
                 queryPlan,
                 reductions,
-                scan -> openScan(scan.relationId(), reductions.getCheckedFilter(scan), scan.columns(), reductions.findReduction(scan)),
+                scan -> openScan(
+                        scan.relationId(),
+                        reductions.getCheckedFilter(scan),
+                        scan.columns(),
+                        reductions.findReduction(scan)),
                 this::fetchRelationSizes,
                 pool);
         meter.addHeapGauge(scheduler::getSizeBytes);

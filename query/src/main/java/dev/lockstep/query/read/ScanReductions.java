@@ -162,7 +162,8 @@ final class ScanReductions {
                 case Reduction.Groups groups -> ImmutableList.copyOf(Iterables.concat(groups.keys(), groups.columns()));
             };
             Expression keyCheck = inlined instanceof LogicalPlan.TopK top
-                    ? createKeyCheck(top.ordering().subList(expressions.size(), top.ordering().size()))
+                    ? createKeyCheck(top.ordering()
+                            .subList(expressions.size(), top.ordering().size()))
                     : Expressions.TRUE;
             scansByRelation.put(
                     scan.relationId(),
