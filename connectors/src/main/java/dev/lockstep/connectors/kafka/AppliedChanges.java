@@ -21,16 +21,16 @@ final class AppliedChanges {
     /** Precedes a topic's name in the position that is the commit LSN of its last truncation. */
     private static final String TRUNCATION_PREFIX = "truncation lsn in ";
 
-    private static final String COMMIT_LSN_NAME = "commit lsn";
+    static final String COMMIT_LSN_NAME = "commit lsn";
     /** The highest commit time of the applied transactions. */
-    private static final String COMMIT_TIME_NAME = "commit time";
+    static final String COMMIT_TIME_NAME = "commit time";
     /** The record timestamp at which Debezium has last begun a stream without an earlier position, and that snapshot's transaction. */
     private static final String START_TIME_NAME = "stream start time";
 
     private static final String START_TRANSACTION_NAME = "stream start transaction";
 
     /** The record timestamp of the last END record if that was repeated without its changes, or else 0. */
-    private static final String RESTART_TIME_NAME = "restart time";
+    static final String RESTART_TIME_NAME = "restart time";
 
     /** The commit LSN of the first transaction after Debezium has last lost its position. */
     private static final String LOST_POSITION_NAME = "commit lsn after lost position";
@@ -70,6 +70,16 @@ final class AppliedChanges {
     void addCommit(Commit commit) {
         positions.putPosition(COMMIT_LSN_NAME, commit.lsn());
         positions.raisePosition(COMMIT_TIME_NAME, commit.timeMillis());
+    }
+
+    /** Counts the transactions through commit as applied, with a change in each of queues. */
+    void continueAfter(AppliedCommit commit, Collection<PartitionQueue> queues) {
+        positions.putPosition(COMMIT_LSN_NAME, commit.lsn());
+        positions.putPosition(COMMIT_TIME_NAME, commit.timeMillis());
+        putRestartMillis(commit.restartMillis());
+        for (PartitionQueue queue : queues) {
+            listScopes(queue).forEach(scope -> raisePosition(scope, commit.lsn() - 1, commit.lsn()));
+        }
     }
 
     void addChange(PartitionQueue queue, Change change, Commit commit) {

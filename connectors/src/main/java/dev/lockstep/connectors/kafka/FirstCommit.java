@@ -6,7 +6,7 @@ import dev.lockstep.connectors.kafka.DebeziumEvent.Change;
 import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
 
 /**
- * The first END record after start_offsets, which is saved among the positions of commits. It tells a replay of the transactions that
+ * The first END record after start_offsets without an {@link AppliedCommit}, which is saved among the positions of commits. It tells a replay of the transactions that
  * start_offsets omit from new ones. An old LSN with a later commit time is of a restored upstream.
  */
 record FirstCommit(PartitionQueue commits) {

@@ -80,7 +80,7 @@ public final class KafkaSource implements Connector {
 
     /** A source that is created again from a lower position would repeat records. */
     private void reportStoppedPosition(SourceWriter writer) {
-        String position = formatOffsets(writer.getSavedPositions());
+        String position = formatPosition(writer.getSavedPositions());
         if (!position.isEmpty()) {
             context.reportStoppedPosition(position);
         }
@@ -127,7 +127,7 @@ public final class KafkaSource implements Connector {
                 reader.applyRecords();
                 handler.commitCurrentAsOf(watermarks.pollReachedTimestamp());
                 if (progressTimer.restartIfElapsed() && !reader.isAtMalformedRecord()) {
-                    context.reportPosition(formatOffsets(writer.getSavedPositions()));
+                    context.reportPosition(formatPosition(writer.getSavedPositions()));
                 }
                 writer.sendIfIdle();
             }
@@ -135,6 +135,11 @@ public final class KafkaSource implements Connector {
     }
 
     /** Uses the syntax of the option {@code start_offsets}. */
+    static String formatPosition(Map<String, Long> savedPositions) {
+        AppliedCommit commit = AppliedCommit.findSaved(savedPositions);
+        return formatOffsets(savedPositions) + (commit == null ? "" : "," + commit.formatItem());
+    }
+
     static String formatOffsets(Map<String, Long> positions) {
         return positions.keySet().stream()
                 .filter(name -> name.matches("([\\w.-]+/)?\\d+"))

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The progress of the upstream transaction that is being applied. It is saved with each part of one that is too large for one commit. */
 final class OpenTransaction {
     /** The commit LSN of a transaction of which a part is saved, or 0. */
-    private static final String PARTIAL_LSN_NAME = "partial commit lsn";
+    static final String PARTIAL_LSN_NAME = "partial commit lsn";
 
     private static final String COUNT_PREFIX = "partial change count in ";
 

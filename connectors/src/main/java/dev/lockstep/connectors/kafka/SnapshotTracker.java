@@ -25,7 +25,7 @@ final class SnapshotTracker {
     /** 0 before the first snapshot. */
     private static final String LSN_NAME = "snapshot lsn";
     /** 1 once the tables have become available, until the next row of a snapshot. */
-    private static final String COMPLETE_NAME = "snapshot is complete";
+    static final String COMPLETE_NAME = "snapshot is complete";
     /** Precedes a topic's name in the position that is the highest ordinal of its {@link Stage}. */
     private static final String STAGE_PREFIX = "snapshot stage in ";
     /** The highest record timestamp of the snapshot's rows. */
@@ -212,12 +212,17 @@ final class SnapshotTracker {
                 ? commitQueue.hasPassed(offsets) && tableQueues.stream().allMatch(queue -> queue.hasPassed(offsets))
                 : tableQueues.stream().allMatch(queue -> queue.hasChangeOrReached(offsets));
         if (hasEnded) {
-            positions.putPosition(COMPLETE_NAME, 1L);
-            positions.putPosition(EARLY_ROWS_NAME, 0);
-            positions.putPosition(LOST_ROWS_NAME, 0);
-            isMarkedPartial = false;
-            state.revealTables();
+            markComplete();
         }
+    }
+
+    /** Makes the tables, which equal an upstream commit, available with the open transaction. */
+    void markComplete() {
+        positions.putPosition(COMPLETE_NAME, 1L);
+        positions.putPosition(EARLY_ROWS_NAME, 0);
+        positions.putPosition(LOST_ROWS_NAME, 0);
+        isMarkedPartial = false;
+        state.revealTables();
     }
 
     private void restartQuietInterval() {

@@ -13,6 +13,7 @@ import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.sql.binder.KafkaSourceRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -338,6 +339,9 @@ final class TopicReader {
     private Map<TopicPartition, Long> parseOffsets(String parameterName, String text) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
         for (String item : Splitter.on(',').trimResults().omitEmptyStrings().split(text)) {
+            if (item.startsWith(KafkaSourceRules.COMMIT_PREFIX)) {
+                continue;
+            }
             List<String> parts = Splitter.on(':').splitToList(item);
             int slashIndex = parts.get(0).indexOf('/');
             String topicName =

@@ -85,6 +85,8 @@ final class TransactionAssembler implements RecordHandler {
 
     private final long maxPartBytes;
     private final boolean hasStartOffsets;
+    /** The commit that start_offsets name, unless the source has saved a stream position of its own. */
+    private final @Nullable AppliedCommit startCommit;
 
     private Supplier<Map<TopicPartition, Long>> endOffsetsFetcher = Map::of;
     private @Nullable PartitionQueue commitQueue;
@@ -121,8 +123,12 @@ final class TransactionAssembler implements RecordHandler {
                 limits.quietInterval());
         addedPartitions = new AddedPartitions(state, positions, appliedChanges, tableQueues);
         truncatedChunks = new TruncatedChunks(context.getCluster(), state, positions, appliedChanges);
-        signalWindows =
-                new SignalWindows(positions, appliedChanges.getCommitLsn(), hasStartOffsets, this::mayBeSignalTopic);
+        startCommit = hasStreamStarted() ? null : AppliedCommit.parseItem(context.getOption("start_offsets"));
+        signalWindows = new SignalWindows(
+                positions,
+                startCommit == null ? appliedChanges.getCommitLsn() : startCommit.lsn(),
+                hasStartOffsets,
+                this::mayBeSignalTopic);
         succession = new SnapshotSuccession(
                 context.getCluster(),
                 hasStartOffsets,
@@ -156,6 +162,11 @@ final class TransactionAssembler implements RecordHandler {
                         "transaction_topic=%s must have one partition, which gives the order of the commits",
                         transactionTopic);
             }
+        }
+        if (startCommit != null) {
+            appliedChanges.continueAfter(startCommit, tableQueues.values());
+            snapshot.markComplete();
+            positions.commitTransaction();
         }
         addedPartitions.recordCounts();
     }

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceState {
     /** The connector's revision when it found the gap. */
-    private static final String GAP_REVISION = "gap_revision";
+    public static final String GAP_REVISION = "gap_revision";
 
     /** Present while the tables are hidden, but the upstream's history must be verified before a snapshot replaces them. */
     private static final String AWAITS_VERIFICATION = "awaits_verification";

@@ -285,19 +285,63 @@ final class DebeziumReplayTest {
         }
     }
 
-    /** The table has the result of transaction 2. The offsets lie before the repeated change of 1, and after its commit. */
-    @Test
-    @KnownBug(id = "R1245", failure = "has counted")
-    void continuesAtStartOffsetsWithinAReplay() {
-        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE, "INSERT INTO $s_a VALUES (0, 2)")) {
-            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = 'p.s.a/0:0')");
-            source.addRecords(List.of(createChange(1, "u", 0)));
+    /** The first source has applied transactions 1 to 3, and passed changeCount changes and commitCount commits of their replay. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0", "1, 1", "2, 1", "1, 3", "3, 1"})
+    void continuesAtStartOffsetsWithinAReplay(int changeCount, int commitCount) {
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
             List.of(2, 3).forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
-            source.startAttempt();
+            source.fetchAllRecords();
+            List.of(1, 2, 3, 4)
+                    .forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
+            source.fetchRecords(PARTITION, changeCount);
+            source.fetchRecords(DebeziumHistory.TRANSACTION_PARTITION, commitCount);
+            source.fetchRecords(PARTITION, 0);
+
+            source.recreateAtPosition();
+
+            // The source first reads the record before each offset.
+            for (int index = 0; index < 5; index++) {
+                source.partitions.forEach(partition -> source.fetchRecords(partition, 1));
+                assertThat(source.queryRows()).isIn(null, List.of("a|0|3"), List.of("a|0|4"));
+            }
+            assertThat(source.queryRows()).containsExactly("a|0|4");
+        }
+    }
+
+    /** Debezium restarts after the first of two updates, and gives both the number 1. */
+    @Test
+    void continuesAtStartOffsetsWithinARenumberedTransaction() {
+        KafkaRecord change = createChange(2, "u", 0);
+        KafkaRecord commit = createCommit(2, 1);
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(List.of(
+                    new KafkaRecord(PARTITION, 2, change.key(), change.value().replace("\"lsn\":20", "\"lsn\":19")),
+                    new KafkaRecord(commit.partition(), 3, null, createCommit(1, 0).value())));
+            source.fetchAllRecords();
+            source.recreateAtPosition();
+            source.addRecords(List.of(
+                    moveRecord(new KafkaRecord(PARTITION, 4, null, change.value()), PARTITION, 2),
+                    new KafkaRecord(commit.partition(), 4, null, commit.value())));
 
             source.fetchAllRecords();
 
-            assertThat(source.queryRows()).containsExactly("a|0|3");
+            assertThat(source.queryRows()).containsExactly("a|0|2", "a|2|2");
+        }
+    }
+
+    @Test
+    void reportsALostPositionAfterStartOffsets() {
+        KafkaRecord change = createChange(3, "u", 0);
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.recreateAtPosition();
+            source.addRecords(List.of(
+                    new KafkaRecord(PARTITION, 1, change.key(), change.value().replace("\\\"21\\\"", "null")),
+                    createCommit(3, 1)));
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has lost its position");
+
+            assertThat(source.getPosition()).doesNotContain("commit");
         }
     }
 

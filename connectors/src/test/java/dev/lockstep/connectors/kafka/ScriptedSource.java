@@ -36,6 +36,7 @@ final class ScriptedSource implements AutoCloseable {
     private final ListMultimap<TopicPartition, KafkaRecord> recordsByPartition = ArrayListMultimap.create();
     private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
     private final long maxPartBytes;
+    private Map<String, Long> firstOffsets = Map.of();
     private @Nullable SourceWriter writer;
     private @Nullable TransactionAssembler assembler;
 
@@ -60,6 +61,25 @@ final class ScriptedSource implements AutoCloseable {
     /** Creates the source on new topics. */
     void createSource() {
         recordsByPartition.clear();
+        firstOffsets = Map.of();
+        executeCreation();
+    }
+
+    /** Drops the source, and creates one on the same topics with its position as start_offsets. */
+    void recreateAtPosition() {
+        String position = getPosition();
+        firstOffsets = requireNonNull(writer).getSavedPositions();
+        execute("DROP SOURCE $s");
+        executeCreation();
+        execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = '%s')".formatted(position));
+        startAttempt();
+    }
+
+    String getPosition() {
+        return KafkaSource.formatPosition(requireNonNull(writer).getSavedPositions());
+    }
+
+    private void executeCreation() {
         execute("""
                 CREATE SOURCE $s FROM kafka INTO $s_a, $s_b WITH (bootstrap_servers = '127.0.0.1:1', sslrootcert = '/absent.pem', format = json,
                     envelope = debezium, topic = 'p.s.a, p.s.b', transaction_topic = 'p.transaction', nulls_preserved = true, all_changes_delivered = true,
@@ -107,7 +127,7 @@ final class ScriptedSource implements AutoCloseable {
         for (TopicPartition partition : partitions) {
             String offsetName = partition.topic() + "/" + partition.partition();
             if (writer.getPosition(offsetName) == null) {
-                writer.commitTransaction(offsetName, 0);
+                writer.commitTransaction(offsetName, firstOffsets.getOrDefault(offsetName, 0L));
             }
             PartitionCursor cursor = new PartitionCursor(
                     partition, offsetName, writer, groupOffsets, new CompactionCheck(context, writer, () -> 0L), false);

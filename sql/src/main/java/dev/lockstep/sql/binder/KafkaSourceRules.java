@@ -8,6 +8,9 @@ import java.util.Set;
 
 /** Checks that the options of a Kafka source, each of which is valid, fit each other and its tables. */
 public final class KafkaSourceRules {
+    /** Begins the item of {@code start_offsets} that names the last applied upstream commit. */
+    public static final String COMMIT_PREFIX = "commit=";
+
     private KafkaSourceRules() {}
 
     static void checkSource(Catalog catalog, CatalogConnector source) {
@@ -36,6 +39,10 @@ public final class KafkaSourceRules {
                     "needs a primary key in table \"%s\"".formatted(table.name()));
         }
         if (hasValue(source, "transaction_topic", "")) {
+            requireOption(
+                    !source.options().getOrDefault("start_offsets", "").contains(COMMIT_PREFIX),
+                    "start_offsets",
+                    "can name a commit only with transaction_topic");
             requireOption(
                     source.getListOption("topic").size() == 1,
                     "topic",
