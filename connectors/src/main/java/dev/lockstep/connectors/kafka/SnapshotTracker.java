@@ -28,6 +28,8 @@ final class SnapshotTracker {
     static final String COMPLETE_NAME = "snapshot is complete";
     /** Precedes a topic's name in the position that is the highest ordinal of its {@link Stage}. */
     private static final String STAGE_PREFIX = "snapshot stage in ";
+    /** The record timestamp of the row that began the snapshot. An END record that was sent by then can reach Kafka later. */
+    private static final String FIRST_ROW_TIME_NAME = "first snapshot row time";
     /** The highest record timestamp of the snapshot's rows. */
     private static final String LAST_ROW_TIME_NAME = "snapshot row time";
     /** The record timestamp of the first END record after the snapshot, or 0. A later row is of another snapshot, whatever its LSN. */
@@ -162,7 +164,8 @@ final class SnapshotTracker {
 
     /** Notes a transaction that is opened. */
     void addCommit(Commit commit) {
-        if (positions.getPosition(NEXT_COMMIT_TIME_NAME) == 0) {
+        if (positions.getPosition(NEXT_COMMIT_TIME_NAME) == 0
+                && commit.recordMillis() > positions.getPosition(FIRST_ROW_TIME_NAME)) {
             positions.putPosition(NEXT_COMMIT_TIME_NAME, commit.recordMillis());
         }
         if (commit.timeMillis() <= positions.getPosition(LAST_ROW_TIME_NAME)) {
@@ -173,6 +176,7 @@ final class SnapshotTracker {
     /** Makes the snapshot of firstRow the current one. */
     void startSnapshot(SnapshotRow firstRow) {
         positions.putPosition(LSN_NAME, firstRow.lsn());
+        positions.putPosition(FIRST_ROW_TIME_NAME, firstRow.recordMillis());
         positions.putPosition(COMPLETE_NAME, 0L);
         positions.putPosition(NEXT_COMMIT_TIME_NAME, 0L);
         topics.forEach(topic -> positions.putPosition(STAGE_PREFIX + topic, 0L));

@@ -317,7 +317,8 @@ final class DebeziumReplayTest {
         try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
             source.addRecords(List.of(
                     new KafkaRecord(PARTITION, 2, change.key(), change.value().replace("\"lsn\":20", "\"lsn\":19")),
-                    new KafkaRecord(commit.partition(), 3, null, createCommit(1, 0).value())));
+                    new KafkaRecord(
+                            commit.partition(), 3, null, createCommit(1, 0).value())));
             source.fetchAllRecords();
             source.recreateAtPosition();
             source.addRecords(List.of(
@@ -342,6 +343,30 @@ final class DebeziumReplayTest {
             assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has lost its position");
 
             assertThat(source.getPosition()).doesNotContain("commit");
+        }
+    }
+
+    /** The END record of transaction 2 is sent before the snapshot's rows, and reaches Kafka after them. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3})
+    void reportsABlockingSnapshotOnceIfAnEarlierCommitIsDelayed(long commitRecordMillis) {
+        KafkaRecord row = createIncrementalRow(PARTITION, 21);
+        KafkaRecord commit = createCommit(2, 1);
+        String value = row.value();
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(List.of(
+                    createChange(2, "u", 0),
+                    new KafkaRecord(PARTITION, 3, row.key(), value.replace("incremental", "first")),
+                    moveRecord(
+                            new KafkaRecord(PARTITION, 4, null, value.replace("incremental", "last")), PARTITION, 2)));
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("is of a new snapshot");
+            source.addRecords(List.of(new KafkaRecord(commit.partition(), commitRecordMillis, null, commit.value())));
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|2", "a|1|5", "a|2|5");
         }
     }
 
