@@ -10,4 +10,4 @@
 
 The views stay refused until the primary's upgrade is imported or the standby is promoted ([R1148](R1148-standby-awaits-upgrade-of-primary.md)).
 
-**Test.** `ReleasedStorageIT.startsAStandbyBeforeItsPrimaryIsUpgraded`.
+**Test.** `ReleasedStorageIT.startsAStandbyBeforeItsPrimaryIsUpgraded`. It times out if `cluster start` ignores that answer of `/health`.

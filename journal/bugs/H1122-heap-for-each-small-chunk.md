@@ -10,4 +10,4 @@
 
 **Cost.** Each read of a cached chunk copies its bytes.
 
-**Tests.** `ChunkLogTest.cachesPartsOfSmallChunksWithoutAnObjectForEach`, `TimeRangeTest`.
+**Tests.** `ChunkLogTest.cachesPartsOfSmallChunksWithoutAnObjectForEach`, `TimeRangeTest`. The first fails with the former `ChunkPart`, and the second if the ranges are not merged as they are added. No test measures the transient heap of `listTimeRanges` itself.

@@ -10,4 +10,4 @@ That bound was still for each shard, so many threads multiplied it. The open sha
 
 **Cost.** Large timestamps allocate more arrays if the heap has less than 512 MB for each shard.
 
-**Test.** `ArrayPoolTest`.
+**Tests.** `ArrayPoolTest` fails in three of its five cases without the bound. It does not reach the shard, so `RetainedHeapTest.dividesTheRecycledArraysAmongTheShardsOfItsBudget` was added: it retains 84 MB if the shard ignores the number of shards, and under 8 MB otherwise.

@@ -294,6 +294,21 @@ final class RetainedHeapTest {
     }
 
     @Test
+    void dividesTheRecycledArraysAmongTheShardsOfItsBudget() {
+        budget.addStoreCount(1_000);
+        TableDefinition table = addTable(1, 8, false);
+        addTimeWindow(0, table);
+        start();
+        insertRows(table, 400_000, row -> 1_000 + row);
+        step();
+        deleteAllRows(table);
+        step();
+        step();
+
+        assertThat(measureLiveBytes() - initialBytes).isLessThan(MAX_GROWTH_BYTES);
+    }
+
+    @Test
     void chargesTheDuplicatesOfACachedWindowPartition() {
         TableDefinition table = addTable(1, 1, false);
         addWindowOverCrossJoin(table);
