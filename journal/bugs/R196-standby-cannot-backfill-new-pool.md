@@ -9,7 +9,7 @@
 | Option | Verdict |
 |---|---|
 | The standby writes its own steps into the imported records | Its views would become active at other timestamps, while the imported catalogs adopt replacements and complete moves at the primary's. That risks wrong feeds. |
-| Import the primary's checkpoint of the pool from the next base | Sound, but a second kind of restore, into a running cluster. Not built. |
+| Import the primary's checkpoint of the pool from the next base | Sound, but a second kind of restore, into a running cluster. That is a new feature, and was not built. |
 
 Three earlier tests passed, because their pool already existed when the standby was created.
 

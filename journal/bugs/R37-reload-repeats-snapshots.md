@@ -20,3 +20,5 @@ That proof does not cover reloads above 256 MiB, or with updates or savepoints. 
 
 **Closed.** The source [refuses a table that is a partition](../postgresql-source-signature.md), and both proofs are deleted. The first case is back for a table that has no TOAST table and that the publication does not name:
 each `TRUNCATE` costs a snapshot, and `last_error` says that `FOR TABLE` prevents it.
+
+No small fix is left, by reading. For such a table, `TRUNCATE` leaves the same visible catalog rows as `SET UNLOGGED`, a write and `SET LOGGED`, which loses that write. Only the deleted proofs told them apart, and they gave wrong answers.

@@ -15,3 +15,6 @@ does not survive a restart until it ends. So the time without a slot is as long 
 **Tests.** In `UpstreamFailureTest`: `takesASnapshotAfterACrashWhileItsSlotAwaitsAnOpenTransaction` and `takesASnapshotIfItsMarkerHasTheLastFreeSlot`.
 
 **Still open.** The expected failure of a server without a free slot is `UpstreamFailureTest.takesASnapshotAfterACrashWithoutAFreeSlot`.
+
+That limit is inherent, by reading. PostgreSQL cannot convert a physical slot into a logical one, and a logical slot is not durable until its creation ends. With one slot there is thus a time without any,
+and a restart in it leaves the same evidence as a restore.

@@ -11,3 +11,5 @@
 **Tests.** `TransientHierarchyTest.appliesABacklogSinglyIfTheTableHasHadNoChild`. W43's tests now also vacuum `pg_inherits`.
 
 **Reopened.** The index scan is [deleted](../postgresql-source-signature.md), so such a backlog is one transaction again.
+
+No small fix is left, by reading. Without that scan, a new version of the `pg_class` row is the only trace of a child that came and went, and these statements leave the same one.

@@ -8,4 +8,7 @@
 
 **Fix.** With a local cluster's `password` file, the standby takes over that cluster's record of which password the file stands for. Any other file, including a copy, is the operator's choice and still overrides.
 
+**The limit for a copy is inherent,** by reading. The file has only the password, and the archive only the verifier of the current one. So a stale copy is the same input as a password that the operator has chosen for the standby,
+which is the option's purpose. Refusing a password that the primary does not accept would remove that purpose, and a marker in the file would break the scripts that read it.
+
 **Test.** `StandbyIT.keepsChangedAdministratorPasswordInStandbyWithPasswordFileOfPrimary`.
