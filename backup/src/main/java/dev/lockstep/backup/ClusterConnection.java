@@ -72,6 +72,7 @@ public final class ClusterConnection {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
+    private static final Duration DEMOTION_LEASE_DURATION = Duration.ofSeconds(10);
     private static final int MAX_PARALLEL_READ_COUNT = 8;
     private static final int MAX_ATTEMPT_COUNT = 20;
     private static final long MAX_PARALLEL_WRITE_BYTES = 8 << 20;
@@ -194,6 +195,22 @@ public final class ClusterConnection {
         updateLeases(LeaseUpdate.forRemoval(List.of(
                 ArchiveProtocol.formatLeaseName(owner, "state"),
                 ArchiveProtocol.formatLeaseName(owner, "state-input"))));
+    }
+
+    /** Keeps the named snapshots from changing for {@link #DEMOTION_LEASE_DURATION}. */
+    void renewDemotionLease() {
+        long expiryTimestamp = fetchState().latestTimestamp() + DEMOTION_LEASE_DURATION.toMillis();
+        updateLeases(LeaseUpdate.forAddition(
+                ArchiveProtocol.formatLeaseName(owner, ArchiveProtocol.DEMOTION_PURPOSE),
+                new Lease(List.of(), BlobRanges.EMPTY, null, expiryTimestamp),
+                BlobRanges.EMPTY));
+    }
+
+    /** Also ends those of interrupted commands, since a lease does not expire while a demoted cluster imports no timestamp. */
+    void releaseDemotionLeases() {
+        updateLeases(LeaseUpdate.forRemoval(listLeases(ArchiveProtocol.LEASE_PREFIX).keySet().stream()
+                .filter(ArchiveProtocol::isDemotionLease)
+                .toList()));
     }
 
     Map<String, Lease> listLeases(String prefix) {

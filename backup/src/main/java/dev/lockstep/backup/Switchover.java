@@ -63,6 +63,7 @@ public record Switchover(ClusterConnection cluster, Archive archive, boolean imp
         return cluster.repeatUntilAvailable(() -> {
             ClusterState state = fetchStandbyState();
             closeArchive(state);
+            cluster.releaseDemotionLeases();
             var _ = new ArchiveFollower(cluster, archive, false);
             return state.latestTimestamp();
         });
@@ -80,6 +81,7 @@ public record Switchover(ClusterConnection cluster, Archive archive, boolean imp
                 new Standby(true, incarnationId),
                 base.namedSnapshotHash());
         if (!cluster.callLeader(ArchiveProtocol.DEMOTE, demotion)) {
+            cluster.renewDemotionLease();
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE,
                     "%s lacks the last CREATE SNAPSHOT or DROP SNAPSHOT until its next base is complete",

@@ -3,6 +3,7 @@ package dev.lockstep.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.backup.ClusterConnection;
 import dev.lockstep.backup.SealCheck;
 import dev.lockstep.backup.Switchover;
 import dev.lockstep.backup.archive.LogSegment;
@@ -15,6 +16,7 @@ import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.Standby;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
@@ -23,6 +25,7 @@ import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -249,6 +252,64 @@ class ArchiveBindingTest extends ArchiveFixture {
         assertThatThrownBy(() -> simulation.runUntilComplete(creation, TIMEOUT))
                 .hasMessageContaining("this cluster is a standby");
         assertThat(leases.hashSnapshots()).isZero();
+    }
+
+    /** From the 15th second, snapshots also expire at the rate at which they are created. */
+    @Test
+    void demotesWhileSnapshotsChangeFasterThanBasesAreWritten() {
+        // The workload's clients do not expect a standby's refusals.
+        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
+        EngineCluster idle = workload.getEngine().startSuccessor(shape, new SimulatedCluster.Site("idle-", null));
+        BackupTools primary = new BackupTools(idle.getCluster(), store);
+        primary.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        simulation.runFor(Duration.ofSeconds(5));
+        SnapshotService snapshots = idle.pickGateway().findSnapshotService().orElseThrow();
+        LeaseTable leases = primary.cluster().getSequencers().getFirst().getLeases();
+        Runnable createSnapshot = () -> {
+            var _ = snapshots.createSnapshot("at_" + simulation.getNanos(), Duration.ofSeconds(15), () -> {});
+            simulation.runFor(Duration.ofMillis(200));
+        };
+        for (int index = 0; index < 80; index++) {
+            createSnapshot.run();
+        }
+
+        CompletableFuture<Long> demotion =
+                primary.startCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        for (int index = 0; index < 50 && !demotion.isDone(); index++) {
+            createSnapshot.run();
+        }
+
+        assertThat(demotion).isCompleted();
+        assertThat(leases.hashSnapshots())
+                .isNotZero()
+                .isEqualTo(tools.openArchive().findBase(Long.MAX_VALUE).namedSnapshotHash());
+        assertThat(leases.findLeases("").keySet()).noneMatch(ArchiveProtocol::isDemotionLease);
+    }
+
+    @Test
+    void changesSnapshotsAgainAfterDemotionIsInterrupted() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        waitUntilArchived();
+        SnapshotService snapshots =
+                workload.getEngine().pickGateway().findSnapshotService().orElseThrow();
+        store.setRefusedPrefix("base/");
+        simulation.runUntilComplete(snapshots.createSnapshot("closing", null, () -> {}), TIMEOUT);
+        SimulatedNode command = cluster.addTool(machine -> {
+            ClusterConnection connection =
+                    new ClusterConnection(new Messenger(machine), cluster.getSequencerAddresses());
+            machine.createComputeExecutor("command")
+                    .execute(() -> new Switchover(connection, connection.openArchive(store.getLocation(machine)))
+                            .demotePrimary());
+        });
+        simulation.runFor(Duration.ofSeconds(15));
+        assertThatThrownBy(() -> simulation.runUntilComplete(snapshots.dropSnapshot("closing", () -> {}), TIMEOUT))
+                .hasMessageContaining("is being demoted");
+
+        command.kill();
+        simulation.runFor(Duration.ofSeconds(12));
+
+        assertThat(simulation.runUntilComplete(snapshots.dropSnapshot("closing", () -> {}), TIMEOUT))
+                .isTrue();
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.Standby;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
@@ -24,10 +25,22 @@ record SnapshotCommit(ExportContext context, Runnable commitCheck, long incarnat
 
     /** Returns false if {@code update} needs blobs that are no longer retained. In the synchronous mode, waits for the archive. */
     CompletableFuture<Boolean> commitUpdate(LeaseUpdate update) {
-        return attemptUpdate(update, -1)
+        return context.sequencer()
+                .listLeases(ArchiveProtocol.LEASE_PREFIX)
+                .thenAccept(this::checkNoDemotion)
+                .thenCompose(_ -> attemptUpdate(update, -1))
                 .thenCompose(isCommitted -> isCommitted
                         ? reportUnknownOutcome(new SnapshotBarrier(context).awaitArchive())
                         : completedFuture(false));
+    }
+
+    /** Each change would make a waiting demotion wait for another base. */
+    private void checkNoDemotion(Map<String, Lease> leases) {
+        if (!context.sequencer().getHistory().isStandby()
+                && leases.keySet().stream().anyMatch(ArchiveProtocol::isDemotionLease)) {
+            throw new LockstepException(
+                    ErrorCode.UNAVAILABLE, "this cluster is being demoted; repeat the statement on the next primary");
+        }
     }
 
     private CompletableFuture<Boolean> attemptUpdate(LeaseUpdate update, long refusedVersion) {

@@ -12,6 +12,7 @@ import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.CommandResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Heartbeat;
@@ -23,6 +24,7 @@ import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.storage.LeaseService.WriterGrant;
 import dev.lockstep.storage.LeaseService.WriterRelease;
 import dev.lockstep.storage.LeaseService.WriterRequest;
+import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.storage.LogObjectStore;
 import dev.lockstep.transport.Address;
@@ -225,6 +227,10 @@ public final class Leadership {
         List<String> endedLeases = new ArrayList<>(archiveExport.selectEndedLeases(directory.getNodes()));
         endedLeases.addAll(state.getLeases()
                 .listExpiredNames(state.getLatestTimestamp(), state.getHistory().isStandby()));
+        if (state.getLeases().findLeases(ArchiveProtocol.LEASE_PREFIX).keySet().stream()
+                .anyMatch(ArchiveProtocol::isDemotionLease)) {
+            endedLeases.removeIf(name -> name.startsWith(LeaseTable.SNAPSHOT_PREFIX));
+        }
         if (!endedLeases.isEmpty()) {
             var _ = updateLeases(LeaseUpdate.forRemoval(endedLeases));
         }

@@ -23,6 +23,12 @@ public final class ArchiveProtocol {
     public static final String LEASE_PREFIX = "archive/";
 
     /**
+     * The purpose of the lease during which the named snapshots stay unchanged, so that a base can catch up with them. It serves only
+     * the progress of {@link #DEMOTE}, which compares the snapshots itself.
+     */
+    public static final String DEMOTION_PURPOSE = "demotion";
+
+    /**
      * Renews the leases of {@code owner}.
      *
      * @param status non-null if the sender offers to write or follow the continuous archive
@@ -110,6 +116,10 @@ public final class ArchiveProtocol {
 
     public static String formatLeaseName(String owner, String purpose) {
         return LEASE_PREFIX + owner + "/" + purpose;
+    }
+
+    public static boolean isDemotionLease(String name) {
+        return name.startsWith(LEASE_PREFIX) && name.endsWith("/" + DEMOTION_PURPOSE);
     }
 
     /** Returns the chunks from {@code firstIndex} that one message carries. */
