@@ -34,3 +34,6 @@ Still open: a pattern's cost is not a function of its length. Only the matcher's
 fail at once or late. On 2,000 characters, the constant `b(.{0,200}){0,9}z` took 0.09 ms for a text of `a` and 73 ms for one of `b`, whereas reducing its counts to 1 gave 0.5 ms.
 A digest of the rows would catch all, but then no such statement would commit on a table that is being written. A sum of the matcher's steps is exact only if each replica evaluates the same calls,
 which call caches and prescans do not promise, and a vote that differs between replicas would lose data.
+
+**Attempt.** A prototype charged each regular expression its worst case, the text's length times the automaton's states. With the constant pattern above, the race then got `54000` instead of committing.
+But so did `DELETE ... WHERE email !~ '^[a-z0-9.]{1,64}@[a-z0-9.]{1,255}$'` on 20,000 ordinary addresses, which commits today. It was dropped for that, and it would not have covered a pattern that is read from a column.

@@ -17,5 +17,11 @@ fallible above 308 digits. The other marks stay, because they let the planner mo
 **Later fix.** A constant `LIKE` pattern counts as infallible only if at most 47 characters start at its first `%`, since 4 MiB of text then stay within the step limit. A longer one is evaluated after
 the joins, which costs their state. `ExtremeValueErrorTest.reportsNoStepLimitForARowThatAJoinDrops` failed before.
 
-**Still open.** The equality of an interval without a normal form (R620), arithmetic at the limit of `numeric`, and `LIKE` on a computed text of over 4 MiB. Marking the first two would keep every comparison of intervals, and every sum of
-numerics, above its joins. `ExtremeValueErrorTest.reportsNoExtremeIntervalOfARowThatAJoinDrops` is expected to fail.
+**Fix of ad hoc joins.** The rest was blamed on the marks, but a view's plan already keeps such a row until its joins have decided. Only an ad hoc query moved the condition into its scan, where an error is final.
+If a joined scan fails with `22003` or `22008`, the query is now repeated with filters that pass their errors on. That costs a second run without the filters' indexes, only for a query that would have failed.
+`ExtremeValueErrorTest.reportsNoExtremeIntervalOfARowThatAJoinDrops` failed before.
+
+**Attempt.** Marking the equality of intervals as fallible also passed that test. It was dropped, because `WHERE term = '1 day' ORDER BY amount LIMIT 3` then lost its index, and the binder and logged writes read the same marks.
+
+**Still open.** A condition that moves into a joined subquery with its own operators, such as a `UNION ALL`, and an ad hoc `LIKE` on a computed text of over 4 MiB.
+`ExtremeValueErrorTest.reportsNoExtremeIntervalOfAUnionsRowThatAJoinDrops` is expected to fail.

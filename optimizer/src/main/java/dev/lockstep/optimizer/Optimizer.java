@@ -108,7 +108,15 @@ public final class Optimizer {
 
     /** Plans an ad hoc query in which {@code now()} is {@code timestamp}, in milliseconds since the epoch. */
     public static QueryPlan planQuery(Catalog catalog, LogicalPlan query, long timestamp) {
-        return refuseDeepRecursion(() -> planScansAndQuery(catalog, query, timestamp));
+        return refuseDeepRecursion(() -> planScansAndQuery(catalog, query, timestamp, false));
+    }
+
+    /**
+     * Like {@link #planQuery}, but the filter of a joined scan never fails, and the plan reports its error only for a row that the joins keep. Such a
+     * filter uses no index.
+     */
+    public static QueryPlan planQueryWithDeferredErrors(Catalog catalog, LogicalPlan query, long timestamp) {
+        return refuseDeepRecursion(() -> planScansAndQuery(catalog, query, timestamp, true));
     }
 
     /** Returns {@code query} as {@link #planQuery} plans it, with constants in place of the expressions of {@code now()}. */
@@ -122,10 +130,11 @@ public final class Optimizer {
                                 : expression)));
     }
 
-    private static QueryPlan planScansAndQuery(Catalog catalog, LogicalPlan query, long timestamp) {
+    private static QueryPlan planScansAndQuery(
+            Catalog catalog, LogicalPlan query, long timestamp, boolean defersScanErrors) {
         LogicalPlan bound = bindNow(query, timestamp);
         Relations relations = new Relations();
-        QueryScans scans = new QueryScans(catalog, relations);
+        QueryScans scans = new QueryScans(catalog, relations, defersScanErrors);
         Relation result = Normalizer.normalize(bound, relations, scans, QUERY_RULES);
         PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
         PlanLowering.lower(List.of(ViewFamily.of(QueryPlan.RESULT_VIEW_ID, result)), relations, QUERY_RULES, builder);

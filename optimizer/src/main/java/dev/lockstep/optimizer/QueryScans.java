@@ -19,9 +19,11 @@ import java.util.List;
 final class QueryScans implements StoredRelations {
     private final Catalog catalog;
     private final Relations relations;
+    private final boolean defersScanErrors;
     private final List<ScanRequest> scans = new ArrayList<>();
 
-    QueryScans(Catalog catalog, Relations relations) {
+    QueryScans(Catalog catalog, Relations relations, boolean defersScanErrors) {
+        this.defersScanErrors = defersScanErrors;
         this.catalog = catalog;
         this.relations = relations;
     }
@@ -33,6 +35,11 @@ final class QueryScans implements StoredRelations {
     @Override
     public boolean filtersScans() {
         return true;
+    }
+
+    @Override
+    public boolean defersScanErrors() {
+        return defersScanErrors;
     }
 
     @Override

@@ -1,11 +1,14 @@
 package dev.lockstep.query;
 
+import static dev.lockstep.query.Scripts.findOutcome;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Conditions that fail only at extreme values. */
 final class ExtremeValueErrorTest {
@@ -23,7 +26,6 @@ final class ExtremeValueErrorTest {
     }
 
     @Test
-    @KnownBug(id = "H43", failure = "out of range|out_of_range")
     void reportsNoExtremeIntervalOfARowThatAJoinDrops() {
         SqlSession session = backend.openSession();
         runScript(session, """
@@ -37,6 +39,48 @@ final class ExtremeValueErrorTest {
                                 session,
                                 "SELECT contracts.id FROM selections JOIN contracts ON selections.id = contracts.id % 10 WHERE term = '1 day'"))
                 .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "selections JOIN contracts ON selections.id = contracts.id % 10 WHERE @",
+                "contracts JOIN selections ON selections.id = contracts.id WHERE @",
+                "selections LEFT JOIN contracts ON selections.id = contracts.id % 10 AND @",
+                "contracts WHERE @ AND id % 10 IN (TABLE selections)"
+            })
+    void agreesWithAViewOnAnExtremeInterval(String source) {
+        SqlSession session = backend.openSession();
+        String query = "SELECT count(contracts.id) FROM " + source.replace("@", "term = '1 day'");
+        runScript(session, """
+                CREATE TABLE contracts (id integer PRIMARY KEY, term interval);
+                CREATE TABLE selections (id integer PRIMARY KEY);
+                INSERT INTO contracts VALUES (1, '1 day'), (2, '178956970 years 7 months 2147483647 days 24 hours'), (3, '2 days');
+                INSERT INTO selections VALUES (1), (3)""");
+        runScript(session, "CREATE MATERIALIZED VIEW counts AS " + query);
+
+        assertThat(findOutcome(session, query)).isEqualTo(findOutcome(session, "TABLE counts"));
+        if (!source.contains("LEFT")) {
+            assertThat(runScript(session, query)).containsExactly("1");
+        }
+        runScript(session, "INSERT INTO selections VALUES (2)");
+        assertThat(findOutcome(session, query)).isEqualTo("22008");
+    }
+
+    @Test
+    @KnownBug(id = "H43", failure = "out of range|out_of_range")
+    void reportsNoExtremeIntervalOfAUnionsRowThatAJoinDrops() {
+        SqlSession session = backend.openSession();
+        runScript(session, """
+                CREATE TABLE contracts (id integer PRIMARY KEY, term interval);
+                CREATE TABLE offers (id integer PRIMARY KEY, term interval);
+                CREATE TABLE selections (id integer PRIMARY KEY);
+                INSERT INTO contracts VALUES (1, '1 day'), (2, '178956970 years 7 months 2147483647 days 24 hours');
+                INSERT INTO selections VALUES (1)""");
+
+        assertThat(runScript(session, """
+                        SELECT terms.id FROM selections JOIN (TABLE contracts UNION ALL TABLE offers) terms
+                        ON selections.id = terms.id % 10 WHERE term = '1 day'""")).containsExactly("1");
     }
 
     private void assertJoinHidesErrors(String condition) {

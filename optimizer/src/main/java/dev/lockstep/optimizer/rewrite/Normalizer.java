@@ -2,6 +2,7 @@ package dev.lockstep.optimizer.rewrite;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.Relation;
@@ -163,6 +164,15 @@ public final class Normalizer {
                         Scalars.refersOnlyTo(conjunct, index) && (filtersOnlyScan || !Expressions.isFallible(conjunct)))
                 .filter(conjunct -> acceptsPredicate(leaf.plan(), Scalars.localize(conjunct)))
                 .toList();
+        if (storedRelations.defersScanErrors()
+                && !filtersOnlyScan
+                && leaf.plan().getInputs().isEmpty()) {
+            return pushed.stream()
+                    .map(Scalars::localize)
+                    .map(conjunct -> Expressions.or(
+                            List.of(conjunct, Scalars.createPredicate(ScalarFunction.IS_ERROR, conjunct))))
+                    .toList();
+        }
         conjuncts.removeAll(pushed);
         return Scalars.mapAll(pushed, Scalars::localize);
     }

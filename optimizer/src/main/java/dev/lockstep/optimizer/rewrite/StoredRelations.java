@@ -9,6 +9,11 @@ public interface StoredRelations {
     /** Returns whether a join of scans is evaluated once, so that each conjunct on one scan should filter that scan. */
     boolean filtersScans();
 
+    /** Returns whether a joined scan must return the rows for which its filter fails, because a join may drop them. */
+    default boolean defersScanErrors() {
+        return false;
+    }
+
     /**
      * Returns a table or materialized view.
      *

@@ -2,6 +2,8 @@ package dev.lockstep.query.read;
 
 import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.QueryExecutor;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -22,11 +24,15 @@ import dev.lockstep.sql.statement.Statement.Select;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one ad hoc query: workers scan and filter at the snapshot, and this process evaluates the rest. */
 public final class QueryRunner {
+    private static final Set<ErrorCode> RANGE_ERRORS =
+            Set.of(ErrorCode.NUMERIC_OUT_OF_RANGE, ErrorCode.DATETIME_OUT_OF_RANGE);
+
     private final Backend backend;
     private final Waiter waiter;
     private final Snapshot snapshot;
@@ -35,6 +41,8 @@ public final class QueryRunner {
 
     /** The value of {@code now()}. A time that the client chose may lie between two timestamps, and has the rows of the earlier one. */
     private long nowTimestamp;
+
+    private boolean hasReadAllScans;
 
     public QueryRunner(Backend backend, Waiter waiter, Snapshot snapshot) {
         this.backend = backend;
@@ -108,11 +116,28 @@ public final class QueryRunner {
         return new ProjectingSource(scan, projections, pool, isSweeping);
     }
 
-    /** If a join exceeds the memory, a pass that stores no rows finds the keys of both its sides, so that it then stores only those with a match. */
+    /** A filter below a join fails only at an overflowed cell or an extreme value. The query is then repeated, since the join may drop that row. */
     private Batch evaluatePlan(LogicalPlan query) {
         LogicalPlan plan = Optimizer.bindNow(query, nowTimestamp);
         QueryPlan queryPlan = Optimizer.planQuery(snapshot.catalog(), plan, nowTimestamp);
         ScanReductions reductions = new ScanReductions(plan);
+        try {
+            return runPlan(queryPlan, reductions);
+        } catch (LockstepException failure) {
+            if (hasReadAllScans || !RANGE_ERRORS.contains(failure.getCode())) {
+                throw failure;
+            }
+            QueryPlan deferring = Optimizer.planQueryWithDeferredErrors(snapshot.catalog(), plan, nowTimestamp);
+            if (deferring.scans().equals(queryPlan.scans())) {
+                throw failure;
+            }
+            pool.sweep();
+            return runPlan(deferring, reductions);
+        }
+    }
+
+    /** If a join exceeds the memory, a pass that stores no rows finds the keys of both its sides, so that it then stores only those with a match. */
+    private Batch runPlan(QueryPlan queryPlan, ScanReductions reductions) {
         ScanScheduler scheduler = new ScanScheduler(
                 snapshot.catalog(),
                 queryPlan,
@@ -141,6 +166,7 @@ public final class QueryRunner {
         try (var executor = new QueryExecutor(plan.plan(), nowTimestamp, pool)) {
             meter.setExecutor(executor);
             scheduler.runScans((rows, index) -> executor.addInput(index, rows), false);
+            hasReadAllScans = true;
             return executor.finish();
         } finally {
             meter.setExecutor(null);
