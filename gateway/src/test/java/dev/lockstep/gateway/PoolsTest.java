@@ -30,6 +30,7 @@ import dev.lockstep.worker.DataflowOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,8 @@ import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views in other pools, through SQL and the Java client. A blocked event loop stands for a paused worker. */
 class PoolsTest {
@@ -216,9 +219,7 @@ class PoolsTest {
             TestCluster.waitUntil(() -> feed.getCompletion().isDone() || countChanges(events, view + "_0") > 1);
             assertThat(feed.getCompletion()).isNotDone();
         }
-        Map<List<Object>, Long> rows = new HashMap<>();
-        events.forEach(event -> event.getChanges(view + "_0").applyTo(rows));
-        assertThat(rows).isEqualTo(Map.of(List.of(0L, 45L), 1L));
+        assertThat(sumChanges(events, view + "_0")).isEqualTo(Map.of(List.of(0L, 45L), 1L));
     }
 
     @Test
@@ -299,6 +300,41 @@ class PoolsTest {
         execute("CREATE MATERIALIZED VIEW %2$s_count WITH (pool = 'risk') AS SELECT count(balance) FROM %1$s");
         execute("ALTER TABLE %1$s ALTER balance DROP NOT NULL; UPDATE %1$s SET balance = NULL WHERE id <= 5");
         assertThat(queryValue("SELECT * FROM %2$s_count")).isEqualTo(95L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"default", "risk"})
+    void publishesTheNullsOfTheTransactionThatDropsANotNull(String pool) {
+        execute("ALTER TABLE %1$s ALTER balance SET NOT NULL");
+        execute("CREATE MATERIALIZED VIEW %2$s_sums WITH (pool = '" + pool
+                + "') AS SELECT id / 50 AS part, sum(balance)::bigint AS total FROM %1$s GROUP BY 1");
+        execute("CREATE MATERIALIZED VIEW %2$s_known AS SELECT count(total) FROM %2$s_sums");
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        try (Subscription feed = client.subscribe(SubscriptionRequest.of(view + "_sums", view + "_known"), events::add)) {
+            TestCluster.waitUntil(() -> feed.getCursor() != null);
+            execute("ALTER TABLE %1$s ALTER balance DROP NOT NULL; UPDATE %1$s SET balance = NULL WHERE id >= 99");
+            long commitTimestamp = client.getHighestTimestamp();
+            TestCluster.waitUntil(() ->
+                    feed.getCompletion().isDone() || events.getLast().getTimestamp() >= commitTimestamp);
+            assertThat(feed.getCompletion()).isNotDone();
+        }
+        assertThat(sumChanges(events, view + "_sums"))
+                .isEqualTo(Map.of(List.of(0L, 490L), 1L, List.of(1L, 490L), 1L, Arrays.asList(2L, null), 1L));
+        assertThat(sumChanges(events, view + "_known")).isEqualTo(Map.of(List.of(2L), 1L));
+    }
+
+    @Test
+    void dropsANotNullAndWritesBesideASuspendedView() {
+        execute("ALTER TABLE %1$s ALTER balance SET NOT NULL; UPDATE %1$s SET balance = id WHERE id > 0");
+        execute("DELETE FROM %1$s WHERE id > 20");
+        execute(
+                "CREATE MATERIALIZED VIEW %2$s_pairs WITH (pool = 'small') AS SELECT sum(a.balance) FROM %1$s a JOIN %1$s b ON a.balance = b.balance AND a.note <> b.note");
+        execute("UPDATE %1$s SET balance = 1");
+        assertThatThrownBy(() -> execute("SELECT * FROM %2$s_pairs")).hasMessageContaining("max_join_pairs");
+
+        execute("ALTER TABLE %1$s ALTER balance DROP NOT NULL; UPDATE %1$s SET balance = NULL WHERE id = 1");
+
+        assertThat(queryValue("SELECT total FROM %2$s")).isEqualTo(19L);
     }
 
     @Test
@@ -422,6 +458,12 @@ class PoolsTest {
                 .extracting("computeExecutors", InstanceOfAssertFactories.iterable(Executor.class))
                 .isNotEmpty()
                 .allSatisfy(executor -> executor.execute(release::join));
+    }
+
+    private static Map<List<Object>, Long> sumChanges(List<ChangeEvent> events, String viewName) {
+        Map<List<Object>, Long> rows = new HashMap<>();
+        events.forEach(event -> event.getChanges(viewName).applyTo(rows));
+        return rows;
     }
 
     private static int countChanges(List<ChangeEvent> events, String viewName) {

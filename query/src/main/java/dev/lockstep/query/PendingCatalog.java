@@ -278,7 +278,7 @@ final class PendingCatalog {
     long commit() {
         try {
             CommittedCatalog committed = discardPlanOnFailure(
-                    () -> commitWithRetries(false, next -> new CommittedCatalog(next, commitDefinitions(next))));
+                    () -> commitWithRetries(null, next -> new CommittedCatalog(next, commitDefinitions(next))));
             awaitDefinitions(committed.catalog);
             return committed.timestamp;
         } catch (LockstepException failure) {
@@ -377,7 +377,7 @@ final class PendingCatalog {
         AtomicReference<Catalog> committed = new AtomicReference<>();
         long timestamp = writes.commitWithCatalog(
                 catalog,
-                prepared -> commitWithRetries(true, next -> {
+                prepared -> commitWithRetries(writes, next -> {
                     committed.set(next);
                     tables.forEach(table -> checkWritable(table, newTableIds.contains(table.id()), next));
                     writeCheck.accept(base);
@@ -402,7 +402,7 @@ final class PendingCatalog {
     }
 
     /** Returns the next version with its plan, once the workers have prepared that if they must. */
-    private Catalog planNextVersion() {
+    private Catalog planNextVersion(Set<Integer> writtenTableIds) {
         while (true) {
             List<Integer> suspendedIds = PlanPreparation.listReplacedViewIds(base, catalog).stream()
                     .filter(backend.getFailedViews()::containsKey)
@@ -423,7 +423,7 @@ final class PendingCatalog {
             PoolChanges.checkPools(backend, waiter, base, next);
             ColdScans.checkCatalogChange(backend, waiter, base, next);
             waiter.checkCanceled();
-            if (preparation.tryComplete(base, next)) {
+            if (preparation.tryComplete(base, next, writtenTableIds)) {
                 return preparation.adoptPlan(base, next);
             }
             rebindStatements(waiter.await(backend.fetchCatalog()));
@@ -466,11 +466,11 @@ final class PendingCatalog {
     }
 
     /** Plans the dataflow and passes the catalog to {@code committer}. After a concurrent change, it binds the statements again. */
-    private <T> T commitWithRetries(boolean hasWrites, Function<Catalog, T> committer) {
+    private <T> T commitWithRetries(@Nullable PendingWrites writes, Function<Catalog, T> committer) {
         int expiredPauseCount = 0;
         for (int attempt = 1; ; attempt++) {
-            Catalog planned = planNextVersion();
-            Catalog next = !hasWrites && RetentionChanges.hasNoOtherEffect(base, planned, statements.size())
+            Catalog planned = planNextVersion(writes == null ? Set.of() : writes.getWrittenTableIds());
+            Catalog next = writes == null && RetentionChanges.hasNoOtherEffect(base, planned, statements.size())
                     ? RetentionChanges.addRamps(backend, waiter, base, planned)
                     : planned;
             try {

@@ -8,6 +8,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.control.PreparationStatus;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +83,27 @@ public final class PlanPreparation {
                 .toList();
     }
 
+    /**
+     * Returns the views whose delta at the commit must be the difference between their sinks. Those include the readers of a written table
+     * that loses a NOT NULL, whose old operators would mishandle the commit's NULLs. A suspended one has no delta, and would be rebuilt.
+     */
+    private List<Integer> listComparedViewIds(Catalog base, Catalog next, Set<Integer> writtenTableIds) {
+        Set<Integer> viewIds = new TreeSet<>(listReplacedViewIds(base, next));
+        Map<Integer, FailureCause> failures = backend.getFailedViews();
+        List<Integer> tableIds = listRelaxedTableIds(base, next).stream()
+                .filter(writtenTableIds::contains)
+                .toList();
+        for (int id : tableIds.isEmpty() ? Set.<Integer>of() : Dependencies.findDependents(base, tableIds)) {
+            FailureCause cause = failures.get(id);
+            if (next.findRelation(id) instanceof CatalogView view
+                    && view.materialized()
+                    && (cause == null || cause.catalogVersion() < next.getCreationVersion(id))) {
+                viewIds.add(id);
+            }
+        }
+        return List.copyOf(viewIds);
+    }
+
     boolean hasReservedId(Catalog base, int id) {
         return isOwn(base.findPreparedPlan()) && id >= firstId && id < idLimit;
     }
@@ -94,10 +117,11 @@ public final class PlanPreparation {
      * Returns true if {@code next}, which has its plan, can be committed now. Otherwise it waits for the next step, after which the caller
      * binds its statements against the newest catalog and calls it again.
      */
-    boolean tryComplete(Catalog base, Catalog next) {
+    boolean tryComplete(Catalog base, Catalog next, Set<Integer> writtenTableIds) {
         PreparedPlan prepared = base.findPreparedPlan();
         Map<String, PhysicalPlan> plans = selectPlans(base, next);
         awaitUnpreparedPools(base, next, plans.keySet());
+        List<Integer> comparedViewIds = listComparedViewIds(base, next, writtenTableIds);
         if (prepared != null && isOwn(prepared)) {
             // The workers have opened the prepared tables, so their ids cannot denote other ones.
             if (next.getNextId() > idLimit
@@ -105,10 +129,10 @@ public final class PlanPreparation {
                     || !requireNonNull(own).newTables().equals(listNewTables(base, next))) {
                 tryCommit(base, null);
             } else if (prepared.plans().equals(plans)
-                    && prepared.replacedViewIds().equals(listReplacedViewIds(base, next))) {
+                    && prepared.replacedViewIds().equals(comparedViewIds)) {
                 return true;
             } else {
-                preparePlan(base, next, plans);
+                preparePlan(base, next, plans, comparedViewIds);
             }
         } else if (prepared != null
                 && (!plans.isEmpty() || createsView(base, next, prepared.plans().keySet()))) {
@@ -116,7 +140,7 @@ public final class PlanPreparation {
         } else if (!plans.isEmpty()) {
             firstId = base.getNextId();
             idLimit = next.getNextId();
-            preparePlan(base, next, plans);
+            preparePlan(base, next, plans, comparedViewIds);
         } else {
             return true;
         }
@@ -200,7 +224,7 @@ public final class PlanPreparation {
             return before != null
                     && after == null
                     && before.plans().equals(requiredPlans)
-                    && before.replacedViewIds().equals(listReplacedViewIds(base, next));
+                    && Set.copyOf(before.replacedViewIds()).containsAll(listReplacedViewIds(base, next));
         }
         return after == null
                 || after.plans().keySet().stream()
@@ -216,7 +240,7 @@ public final class PlanPreparation {
     }
 
     /** DDL in another pool changes the node ids of the plans. The workers keep their operators if those replace the earlier ones. */
-    private void preparePlan(Catalog base, Catalog next, Map<String, PhysicalPlan> plans) {
+    private void preparePlan(Catalog base, Catalog next, Map<String, PhysicalPlan> plans, List<Integer> comparedViewIds) {
         List<CatalogTable> widenedTables = new ArrayList<>();
         for (int id : next.listChangedTableIds(base)) {
             if (next.findRelation(id) instanceof CatalogTable table
@@ -229,7 +253,7 @@ public final class PlanPreparation {
                 base.getVersion() + 1,
                 plans,
                 listNewTables(base, next),
-                listReplacedViewIds(base, next),
+                comparedViewIds,
                 acquireSnapshot().timestamp() + LEASE_MILLIS);
         if (tryCommit(base.withTables(widenedTables).withNextId(Math.max(idLimit, base.getNextId())), own)) {
             Map<String, CompletableFuture<List<ShardStatistics>>> requests = new HashMap<>();
