@@ -47,15 +47,20 @@ final class ScriptedEngine implements AutoCloseable {
     }
 
     ScriptedEngine(Simulation simulation, Duration inputRetention, StorageOptions storage, String... pools) {
+        this(simulation, inputRetention, storage, 1, pools);
+    }
+
+    ScriptedEngine(
+            Simulation simulation, Duration inputRetention, StorageOptions storage, int replicaCount, String... pools) {
         this.simulation = simulation;
-        EngineShape shape = EngineShape.createSingleGroup(simulation.getRandom());
+        EngineShape shape = EngineShape.createSingleGroup(simulation.getRandom(), replicaCount);
         engine = new EngineCluster(
                 simulation,
                 EnvironmentDecorator.NONE,
                 new EngineShape(
                         new SimulatedCluster.Settings(3, 3, Duration.ofMillis(100), inputRetention, 300),
                         shape.coordinator(),
-                        shape.workerCount(),
+                        replicaCount,
                         1,
                         shape.gatewayCount(),
                         64 << 20,

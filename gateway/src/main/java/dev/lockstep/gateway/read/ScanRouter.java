@@ -14,6 +14,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.ScanResult;
 import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.rpc.ReplicaCaller;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -55,13 +56,22 @@ public final class ScanRouter {
 
     /**
      * Starts or continues a scan. Workers that have restored a newer checkpoint cannot read the snapshot's timestamp;
-     * that is retryable unless the client chose it.
+     * that is retryable unless the client chose it. A silent peer may still have it, and so is asked twice, which takes as long as
+     * the retries of any other read. An AS OF read is reconstructed instead.
      */
     public CompletableFuture<ScanResult> readPages(
             Snapshot snapshot, ReadRequest request, @Nullable ScanPosition position) {
-        CompletableFuture<ScanResult> result = position != null
+        Supplier<CompletableFuture<ScanResult>> reader = () -> position != null
                 ? workers.continueScan(position)
                 : workers.startScan(request, findPartitionHash(snapshot.catalog(), request));
+        CompletableFuture<ScanResult> result = reader.get().exceptionallyCompose(failure -> {
+            LockstepException cause = LockstepException.from(failure);
+            return cause.getCode() == ErrorCode.TIMESTAMP_COMPACTED
+                            && ReplicaCaller.isUnanswered(cause)
+                            && !snapshot.isAsOf()
+                    ? reader.get()
+                    : CompletableFuture.failedFuture(cause);
+        });
         return result.thenApply(pages -> checkNotFailed(pages, snapshot)).exceptionally(failure -> {
             LockstepException cause = LockstepException.from(failure);
             throw cause.getCode() == ErrorCode.TIMESTAMP_COMPACTED && !snapshot.isAsOf()

@@ -66,7 +66,11 @@ public record EngineShape(
     }
 
     public static EngineShape createSingleGroup(RandomGenerator random) {
-        return createRandom(random, 1, 1).withResizing(Resizing.NONE);
+        return createSingleGroup(random, 1);
+    }
+
+    public static EngineShape createSingleGroup(RandomGenerator random, int replicaCount) {
+        return createRandom(random, 1, replicaCount).withResizing(Resizing.NONE);
     }
 
     /** Returns a cluster of one group whose uncommitted input expires within seconds. */

@@ -52,7 +52,7 @@ public final class ReplicaCaller {
         return call.result;
     }
 
-    /** Returns whether a {@code failure} of {@link #call} wraps one of the transport, instead of being a replica's refusal. */
+    /** Returns whether a {@code failure} of {@link #call} wraps one of the transport. TIMESTAMP_COMPACTED does if another replica has not answered. */
     public static boolean isUnanswered(LockstepException failure) {
         return failure.getCause() != null;
     }
@@ -67,6 +67,7 @@ public final class ReplicaCaller {
         private Cancellable timer = () -> {};
         private int attemptCount;
         private @Nullable LockstepException refusal;
+        private @Nullable Throwable transportFailure;
 
         HedgedCall(List<Address> order, RpcType<Q, R> type, Q request, Duration hedgeDelay) {
             this.order = order;
@@ -111,10 +112,18 @@ public final class ReplicaCaller {
             if (refusal == null || !failure.getCode().isRetryable()) {
                 refusal = failure;
             }
+            transportFailure = failure == cause ? transportFailure : cause;
             failedReplicas.add(order.get(index));
             if (isFinal || failedReplicas.size() == order.size()) {
                 timer.cancel();
-                result.completeExceptionally(refusal);
+                result.completeExceptionally(
+                        refusal.getCode() == ErrorCode.TIMESTAMP_COMPACTED && transportFailure != null
+                                ? new LockstepException(
+                                        ErrorCode.TIMESTAMP_COMPACTED,
+                                        "%s, and another replica of group=%s did not answer"
+                                                .formatted(refusal.getMessage(), order),
+                                        transportFailure)
+                                : refusal);
             } else if (attemptCount < order.size()) {
                 askNextReplica();
             }
