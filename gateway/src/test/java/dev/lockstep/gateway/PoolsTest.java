@@ -310,12 +310,13 @@ class PoolsTest {
                 + "') AS SELECT id / 50 AS part, sum(balance)::bigint AS total FROM %1$s GROUP BY 1");
         execute("CREATE MATERIALIZED VIEW %2$s_known AS SELECT count(total) FROM %2$s_sums");
         List<ChangeEvent> events = new CopyOnWriteArrayList<>();
-        try (Subscription feed = client.subscribe(SubscriptionRequest.of(view + "_sums", view + "_known"), events::add)) {
+        try (Subscription feed =
+                client.subscribe(SubscriptionRequest.of(view + "_sums", view + "_known"), events::add)) {
             TestCluster.waitUntil(() -> feed.getCursor() != null);
             execute("ALTER TABLE %1$s ALTER balance DROP NOT NULL; UPDATE %1$s SET balance = NULL WHERE id >= 99");
             long commitTimestamp = client.getHighestTimestamp();
-            TestCluster.waitUntil(() ->
-                    feed.getCompletion().isDone() || events.getLast().getTimestamp() >= commitTimestamp);
+            TestCluster.waitUntil(
+                    () -> feed.getCompletion().isDone() || events.getLast().getTimestamp() >= commitTimestamp);
             assertThat(feed.getCompletion()).isNotDone();
         }
         assertThat(sumChanges(events, view + "_sums"))

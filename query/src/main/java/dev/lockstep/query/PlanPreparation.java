@@ -240,7 +240,8 @@ public final class PlanPreparation {
     }
 
     /** DDL in another pool changes the node ids of the plans. The workers keep their operators if those replace the earlier ones. */
-    private void preparePlan(Catalog base, Catalog next, Map<String, PhysicalPlan> plans, List<Integer> comparedViewIds) {
+    private void preparePlan(
+            Catalog base, Catalog next, Map<String, PhysicalPlan> plans, List<Integer> comparedViewIds) {
         List<CatalogTable> widenedTables = new ArrayList<>();
         for (int id : next.listChangedTableIds(base)) {
             if (next.findRelation(id) instanceof CatalogTable table

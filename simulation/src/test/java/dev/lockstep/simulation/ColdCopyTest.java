@@ -64,18 +64,8 @@ class ColdCopyTest {
                     new WriteLease(environment, client.getLeaseService(), "writer", 0, () -> {}));
         });
         simulation.runFor(Duration.ofSeconds(10));
-        CompletableFuture<ManifestTree> tree = new CompletableFuture<>();
-        objects.writeObject(DATA, BlobKind.CHECKPOINT, locator -> {
-            blob = locator.blobs().getFirst();
-            ManifestTree.EMPTY.writeVersion(
-                    objects,
-                    new ManifestTree.Content(new byte[1], List.of(), List.of(), List.of(blob)),
-                    tree::complete);
-        });
-        Lease lease =
-                new Lease(List.of(simulation.runUntilComplete(tree, TIMEOUT).getRoot()), BlobRanges.EMPTY);
-        updateLeases(LeaseUpdate.forAddition("table", lease, BlobRanges.EMPTY).withRemoval(List.of("writer")));
-        simulation.runUntil(() -> cluster.getLogNodes().stream().noneMatch(node -> node.containsBlob(blob)), TIMEOUT);
+        blob = offloadBlob("table");
+        updateLeases(LeaseUpdate.forRemoval(List.of("writer")));
         // A restart finds an evicted blob again until its file is sealed and compacted.
         cluster.getNodes(NodeRole.LOG).forEach(SimulatedNode::kill);
         cluster.getNodes(NodeRole.LOG).forEach(SimulatedNode::start);
@@ -106,6 +96,44 @@ class ColdCopyTest {
         startCopyAfter(DELETION_DELAY.plusSeconds(15));
 
         assertThat(listMissingCounts()).containsExactly("1", "1", "1");
+    }
+
+    /** Both histories issue the same writer number, so the copy's write lease covers the original's later blob. */
+    @Test
+    void recallsNoBlobThatTheOriginalHasWrittenAfterTheSnapshot() {
+        restartGateway();
+        simulation.runFor(Duration.ofSeconds(60));
+        BlobId foreignBlob = offloadBlob("later");
+        startCopyAfter(Duration.ZERO);
+        assertThat(offloadBlob("own").getWriterNumber()).isEqualTo(foreignBlob.getWriterNumber());
+
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getLogNodes()).noneMatch(node -> node.containsBlob(foreignBlob));
+    }
+
+    private void restartGateway() {
+        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
+        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::start);
+    }
+
+    /** Writes a cold blob under the lease {@code leaseName}, and waits until no log node has it. */
+    private BlobId offloadBlob(String leaseName) {
+        CompletableFuture<BlobId> written = new CompletableFuture<>();
+        CompletableFuture<ManifestTree> tree = new CompletableFuture<>();
+        objects.writeObject(DATA, BlobKind.CHECKPOINT, locator -> {
+            written.complete(locator.blobs().getFirst());
+            ManifestTree.EMPTY.writeVersion(
+                    objects,
+                    new ManifestTree.Content(new byte[1], List.of(), List.of(), List.of(written.join())),
+                    tree::complete);
+        });
+        Lease lease =
+                new Lease(List.of(simulation.runUntilComplete(tree, TIMEOUT).getRoot()), BlobRanges.EMPTY);
+        updateLeases(LeaseUpdate.forAddition(leaseName, lease, BlobRanges.EMPTY));
+        simulation.runUntil(
+                () -> cluster.getLogNodes().stream().noneMatch(node -> node.containsBlob(written.join())), TIMEOUT);
+        return written.join();
     }
 
     private void startCopyAfter(Duration delay) {

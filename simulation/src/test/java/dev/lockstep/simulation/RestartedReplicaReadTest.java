@@ -33,7 +33,8 @@ class RestartedReplicaReadTest {
             workers.getLast().pause();
             cluster.simulation.addNode(
                     new Address("timer", 1),
-                    environment -> environment.getScheduler().schedule(Duration.ofSeconds(8), workers.getLast()::resume));
+                    environment ->
+                            environment.getScheduler().schedule(Duration.ofSeconds(8), workers.getLast()::resume));
 
             assertThat(cluster.readRows(snapshot, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
         }

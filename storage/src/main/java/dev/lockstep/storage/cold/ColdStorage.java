@@ -300,7 +300,11 @@ public final class ColdStorage implements ColdTier {
                 } else {
                     unusedCounts[partition]++;
                 }
-            } else if (collector.isReferenced(blob) && isNeededLocally(blob) && !node.containsBlob(blob)) {
+            } else if (claims.isRetained(key)
+                    && collector.isReferenced(blob)
+                    && isNeededLocally(blob)
+                    && !node.containsBlob(blob)) {
+                // Copies of the cluster issue the same writer numbers, so a write lease also covers their later blobs.
                 tasks.add(() -> recallBlob(key));
             }
         }
