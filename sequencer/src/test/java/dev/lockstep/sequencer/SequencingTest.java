@@ -3,6 +3,7 @@ package dev.lockstep.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.CatalogDifference;
+import dev.lockstep.core.Pools;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.sequencer.EntryOutcome.Accepted;
@@ -148,6 +149,24 @@ class SequencingTest {
 
         assertThat(((Accepted) cluster.waitFor(outcomes).getFirst()).timestamp())
                 .isLessThan(timestamp);
+    }
+
+    @Test
+    void defersAControlRecordToAChangeThatMustFollowItsPauseDirectly() {
+        Cancellable pause = cluster.waitFor(client.pauseInput());
+        long pausedTimestamp = cluster.waitFor(client.getStrictTimestamp()).timestamp();
+        cluster.getLeader().appendControl(Pools.DEFAULT, new byte[] {1});
+        cluster.simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(cluster.waitFor(
+                        client.compareAndSetCatalog(0, createDifference(1), false, null, pausedTimestamp, true)))
+                .isPresent();
+        pause.cancel();
+
+        assertThat(cluster.waitFor(client.fetchRecords(pausedTimestamp, 1))
+                        .getFirst()
+                        .control())
+                .containsExactly(1);
     }
 
     @Test

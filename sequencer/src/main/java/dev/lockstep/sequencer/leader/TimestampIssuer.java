@@ -242,11 +242,13 @@ public final class TimestampIssuer {
                 && !pacer.isBacklogFull()
                 && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
         boolean isCollectionNeeded = isAdmitting && collectionStartMillis == null && batches.hasRegisteredGateway();
+        boolean hasControl = nextControl.length > 0
+                || (pools.hasControl() && followers.getReadyTimestamp() >= state.getLatestTimestamp());
+        // The change of a paused transaction may have to follow the timestamp that it has read directly.
         boolean hasWork = isCollectionNeeded
                 || awaitsPools
                 || hasCatalogChange
-                || nextControl.length > 0
-                || (pools.hasControl() && followers.getReadyTimestamp() >= state.getLatestTimestamp())
+                || (hasControl && !isPaused)
                 || (isAdmitting && submissions.hasReadySubmission());
         long wallMillis = replica.getMedianWallMillis();
         if (wallMillis == 0 && state.getHistory().isCatchingUp()) {
