@@ -8,7 +8,7 @@
 
 That caused [R954](R954-read-before-move-waits-for-former-pool.md).
 
-**Not done.** Evaluating the whole query before the filter would need no state, but would refuse a lookup in any large view with arithmetic. So a timestamp that no pool computed, or whose pool is gone, is still read like a plain view: the rows are right, and only
-the error of a row outside the filter is missing.
+**Not done.** Evaluating the whole query before the filter would need no state, but would refuse a lookup in any large view with arithmetic. So a timestamp that no pool computed is still read like a plain view: the rows are right, and only
+the error of a row outside the filter is missing. For a pool that is gone, see [W1341](W1341-read-misses-error-of-former-pool.md).
 
 **Test.** `PoolsTest.reportsAnErrorThatAViewHadBeforeItsMove`.

@@ -388,6 +388,11 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<Boolean> mayHaveFormerError(Snapshot snapshot, int viewId) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> pools.mayHaveFormerError(snapshot, viewId));
+    }
+
+    @Override
     public CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
         if (snapshot.stored() != null
                 || !(FreedViews.isDroppedOrRebuilt(snapshot.catalog(), viewId)

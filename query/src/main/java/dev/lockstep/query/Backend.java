@@ -126,6 +126,11 @@ public interface Backend {
         return CompletableFuture.completedFuture(false);
     }
 
+    /** Returns whether a view has moved since an AS OF snapshot, and its former pool has not confirmed that it was free of errors then. */
+    default CompletableFuture<Boolean> mayHaveFormerError(Snapshot snapshot, int viewId) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Briefly holds back all other transactions' writes, and returns the action that resumes them. */
     CompletableFuture<Runnable> pauseInput();
 

@@ -3,8 +3,8 @@ package dev.lockstep.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.CatalogDifference;
-import dev.lockstep.core.Pools;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.sequencer.EntryOutcome.Accepted;
 import dev.lockstep.sequencer.EntryOutcome.Mismatch;

@@ -188,10 +188,12 @@ class PoolFeedTest {
         cluster.waitForGateway();
         Snapshot snapshot = cluster.waitFor(cluster.gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
 
-        var isFreed = cluster.gateway.hasFreedRows(
-                snapshot, snapshot.catalog().getRelation("risk_count").id());
+        int viewId = snapshot.catalog().getRelation("risk_count").id();
+        var isFreed = cluster.gateway.hasFreedRows(snapshot, viewId);
+        var mayHaveError = cluster.gateway.mayHaveFormerError(snapshot, viewId);
         cluster.runSeconds(1);
         assertThat(isFreed).isCompletedWithValue(true);
+        assertThat(mayHaveError).isCompletedWithValue(true);
     }
 
     private long getOutageMillis(List<String> viewNames) {

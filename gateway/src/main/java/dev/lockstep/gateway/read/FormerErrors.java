@@ -2,6 +2,8 @@ package dev.lockstep.gateway.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.ViewPlacement;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.worker.rpc.Futures;
@@ -12,8 +14,16 @@ import java.util.stream.IntStream;
 
 /** The errors that views had before they moved. A read must report them, although its filter might avoid the row. Confined to the event loop. */
 record FormerErrors(PoolReaders pools) {
-    /** Returns the view's state if it has moved since the snapshot, and a row kept it in error then. A pool that has published nothing to this gateway may be gone, and is not awaited. */
+    /** Returns the view's state if it has moved since the snapshot, and a row kept it in error then. The result is empty if the former pool cannot tell. */
     CompletableFuture<Optional<ViewState>> findError(Snapshot snapshot, int viewId) {
+        return fetchError(snapshot, viewId).exceptionally(_ -> Optional.empty());
+    }
+
+    CompletableFuture<Boolean> mayHaveError(Snapshot snapshot, int viewId) {
+        return fetchError(snapshot, viewId).handle((error, failure) -> failure != null || error.isPresent());
+    }
+
+    private CompletableFuture<Optional<ViewState>> fetchError(Snapshot snapshot, int viewId) {
         List<ViewPlacement.Move> moves = snapshot.catalog().getPlacement(viewId).moves();
         if (!snapshot.isAsOf() || moves.isEmpty()) {
             return completedFuture(Optional.empty());
@@ -24,8 +34,7 @@ record FormerErrors(PoolReaders pools) {
                 .thenCompose(timestamp -> findFormerPool(moves, timestamp))
                 .thenCompose(pool ->
                         pool.isEmpty() ? completedFuture(Optional.empty()) : findState(pool.get(), snapshot, viewId))
-                .thenApply(state -> state.filter(former -> former.error() != null && !former.isSuspended()))
-                .exceptionally(_ -> Optional.empty());
+                .thenApply(state -> state.filter(former -> former.error() != null && !former.isSuspended()));
     }
 
     private CompletableFuture<Optional<String>> findFormerPool(List<ViewPlacement.Move> moves, long timestamp) {
@@ -41,7 +50,9 @@ record FormerErrors(PoolReaders pools) {
 
     private CompletableFuture<Optional<ViewState>> findState(String pool, Snapshot snapshot, int viewId) {
         if (pools.openReader(pool).timeline().getPublishedTimestamp() == 0) {
-            return completedFuture(Optional.empty());
+            // The pool may be gone, so it is not awaited.
+            return CompletableFuture.failedFuture(
+                    LockstepException.format(ErrorCode.UNAVAILABLE, "pool=%s has published no timestamp", pool));
         }
         return pools.hasComputed(pool, snapshot)
                 .thenCompose(isComputed -> isComputed

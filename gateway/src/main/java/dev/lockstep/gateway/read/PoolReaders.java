@@ -254,6 +254,11 @@ public final class PoolReaders {
                         : openReader(snapshot.catalog(), viewId).getFreedViews().isViewInError(snapshot, viewId));
     }
 
+    /** See {@link dev.lockstep.query.Backend#mayHaveFormerError}. */
+    public CompletableFuture<Boolean> mayHaveFormerError(Snapshot snapshot, int viewId) {
+        return new FormerErrors(this).mayHaveError(snapshot, viewId);
+    }
+
     /** See {@link dev.lockstep.query.Backend#isCatalogCommitted}. */
     public CompletableFuture<Boolean> isCatalogCommitted(long version, long timestamp) {
         return getDefaultReader()

@@ -8,7 +8,9 @@ import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
+import dev.lockstep.sql.statement.Statement.Select;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 
@@ -31,6 +33,18 @@ final class FreedViewInliner {
     /** Throws TIMESTAMP_COMPACTED if such a view's query might give other rows than the view had. */
     LogicalPlan inlineViews(LogicalPlan query) {
         return replaceScans(query, this::hasFreedRows);
+    }
+
+    /**
+     * Returns the whole queries of the inlined views that may have been in error. The filter of {@code query} might avoid the offending row,
+     * and a feed from its cursor would then repeat the changes that the error has withheld.
+     */
+    List<Select> listErrorChecks(LogicalPlan query) {
+        return LogicalPlans.getScannedRelationIds(query).stream()
+                .filter(id -> plansByViewId.containsKey(id) && waiter.await(backend.mayHaveFormerError(snapshot, id)))
+                .map(id -> new Select(
+                        expandView(id), snapshot.catalog().getRelation(id).columns(), List.of(), null))
+                .toList();
     }
 
     private LogicalPlan replaceScans(LogicalPlan plan, IntPredicate isInlined) {

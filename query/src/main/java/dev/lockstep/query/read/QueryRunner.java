@@ -66,13 +66,22 @@ public final class QueryRunner {
 
     /** Starts the query. Its memory stays reserved until the cursor is exhausted or closed. */
     public RowCursor run(Select query) {
-        Select select = snapshot.isAsOf() || snapshot.catalog().hasPlacements()
-                ? new Select(
-                        new FreedViewInliner(backend, waiter, snapshot).inlineViews(query.plan()),
-                        query.columns(),
-                        query.ordering(),
-                        query.asOfTimestamp())
-                : query;
+        if (!snapshot.isAsOf() && !snapshot.catalog().hasPlacements()) {
+            return startQuery(query);
+        }
+        FreedViewInliner inliner = new FreedViewInliner(backend, waiter, snapshot);
+        LogicalPlan plan = inliner.inlineViews(query.plan());
+        for (Select check : inliner.listErrorChecks(query.plan())) {
+            try (RowCursor rows = new QueryRunner(backend, waiter, snapshot).startQuery(check)) {
+                while (rows.fetchBatch() != null) {
+                    waiter.checkCanceled();
+                }
+            }
+        }
+        return startQuery(new Select(plan, query.columns(), query.ordering(), query.asOfTimestamp()));
+    }
+
+    private RowCursor startQuery(Select select) {
         nowTimestamp = snapshot.isAsOf() && snapshot.stored() == null && containsNow(select)
                 ? waiter.await(backend.findReadTimestamp(snapshot.timestamp()))
                 : snapshot.timestamp();
