@@ -4,28 +4,27 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 
 ## May lose data or answer wrongly
 
-- Within a minute after the upgrade, an inherited `AS OF` misses a table that 0.2.0 renamed and rewrote (L882).
-- A search for the first rows of an order does not read an overflowed cell in a row beyond the limit, whose filter fails in a plain scan.
 - A default of `now()` that begins to fail while a Kafka source runs stores its error until the source restarts.
+- A search by index or order skips a row whose cell holds an error that release 0.1.0 stored (W1400).
+- An encoding failure during `FETCH` leaves the cursor open past the failed row.
+- After a table's rename, the text of a view that uses `public.t.a` is invalid in PostgreSQL, which may break the restore of a dump (seen once).
 - After a change of the key's type, a compacted topic keeps the records of the former key, so a new source may restore deleted rows.
-- The first read after the promotion of an upgraded standby once lacked the expected rows. Its reply was not recorded, and was probably the documented `57P03`.
-- `--password-file` with a copy of a cluster's `password` file in another directory still overrides a replaced password (S1141).
-- A Java `Instant` of exactly `Long.MAX_VALUE` microseconds is stored as `infinity` (seen).
 
 ## Needless refusals and stops
 
 - A Debezium source needs `replica_identity_confirmed` for an insert and delete of one key in a transaction, and for a delete with a whole old row whose key is 0, its default or without a schema.
-- One blocking snapshot of Debezium was a gap twice (seen once). In `SnapshotTracker.isCurrentRow`, an END record that preceded the rows, but is applied after the first gap, may count as the commit after the snapshot.
 - With a heap of 1 GB, up to 15 of 60 filtered feeds that began in an error were closed without a resumable cursor (seen).
-- The upgrade canceled a rebuilt view's unfinished move between pools (seen in two large runs, but not in a small one). A cursor on a dropped snapshot gets the retryable `57P03`.
+- A cursor on a dropped snapshot gets the retryable `57P03`.
 - Debezium's own task ends at an update beside a large `NOT NULL` `varbit`, while the source stays `running` (seen). Apicurio's registry refused the schema of a `jsonb` column with a default (seen once).
 - With a memory budget of 24 MB, some inserts of 60,000 rows took 26 to 61 s (seen).
 - A merge that keeps its shards on full log disks can put all state on one of several live workers, which may be unable to hold it.
 - With a parameter, a query of `lockstep.view_status` takes over 20 s while the workers are paused, since each binding samples again (seen).
-- Under 7 snapshot statements a second, a restart and switchover took 123 s; `demote` probably starves (seen once).
 - During a stall, `/v1/query` with a bound refuses a status query that has `now()`, or is sent beside another query. A block with `ALTER ... TYPE` and a write gets `40001` after an unrelated `CREATE TABLE` (both seen).
-- An HTTP producer is refused a default that fails only if `now()` is in 1970.
 - R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.
+- Replacing a view below a join with a large fan-out took 26 s for 99,000 rows, and a growth with a killed worker was still catching up after 120 s (both seen once, on an overloaded machine).
+- Six random views reported a division by zero where PostgreSQL returned rows. Nobody checked whether the documented order of evaluation explains them.
+- `RESET (security_protocol, user, password)` of a Kafka connector fails, and names a `sasl_mechanism` that was never set (seen).
+- After `cold-storage-age` is raised, objects return after about 4 minutes. If the option is removed before that, reads fail and a backup waits for 60 s (seen).
 
 ## Not tested
 
