@@ -8,6 +8,7 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcTimeoutException;
 import dev.lockstep.transport.rpc.RpcType;
 import java.time.Duration;
 import java.util.Collections;
@@ -71,7 +72,15 @@ public final class RequestTickets {
                     .findFirst()
                     .orElseThrow(() -> new LockstepException(
                             ErrorCode.INVALID_REQUEST, "its ticket names no node of the cluster"));
-            return messenger.call(issuer, REDEEM, new Redemption(ticket), TIMEOUT);
+            return messenger
+                    .call(issuer, REDEEM, new Redemption(ticket), TIMEOUT)
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            failure instanceof RpcTimeoutException
+                                    ? new LockstepException(
+                                            ErrorCode.UNAVAILABLE,
+                                            "the gateway that issued its ticket did not answer",
+                                            failure)
+                                    : failure));
         });
     }
 

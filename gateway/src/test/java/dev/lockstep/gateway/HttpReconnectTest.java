@@ -30,6 +30,15 @@ class HttpReconnectTest {
         assertThat(unauthenticated.post("/v1/sql", body).getError()).isEqualTo("401 authentication_failed");
     }
 
+    /** A sequencer never answers a redemption, like a gateway that is paused. */
+    @Test
+    void reportsATicketsSilentIssuerAsUnreachable() {
+        var response = http.post("/v1/sql?ticket=%s/1".formatted(cluster.sequencers.getFirst()), "{'sql':'SELECT 1'}");
+
+        assertThat(response.getError()).endsWith("outcome_unknown");
+        assertThat(response.body()).contains("the gateway that issued its ticket did not answer");
+    }
+
     @Test
     void endsAFeedWithoutACursorWhoseViewIsDropped() throws IOException {
         TestHttpClient resuming = dropViewOfFeedWithoutCursor();

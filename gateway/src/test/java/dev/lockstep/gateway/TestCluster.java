@@ -65,7 +65,7 @@ final class TestCluster {
     final List<MeterRegistry> metrics = new ArrayList<>();
     final LockstepClient administrator;
 
-    private final List<Address> sequencers;
+    final List<Address> sequencers;
 
     TestCluster(DataflowOptions dataflow) throws IOException {
         directory = Files.createTempDirectory("lockstep-gateway-test");
