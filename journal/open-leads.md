@@ -17,7 +17,6 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - A cursor on a dropped snapshot gets the retryable `57P03`.
 - Debezium's own task ends at an update beside a large `NOT NULL` `varbit`, while the source stays `running` (seen). Apicurio's registry refused the schema of a `jsonb` column with a default (seen once).
 - With a memory budget of 24 MB, some inserts of 60,000 rows took 26 to 61 s (seen).
-- A merge that keeps its shards on full log disks can put all state on one of several live workers, which may be unable to hold it.
 - With a parameter, a query of `lockstep.view_status` takes over 20 s while the workers are paused, since each binding samples again (seen).
 - During a stall, `/v1/query` with a bound refuses a status query that has `now()`, or is sent beside another query. A block with `ALTER ... TYPE` and a write gets `40001` after an unrelated `CREATE TABLE` (both seen).
 - R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.

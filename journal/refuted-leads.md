@@ -10,6 +10,7 @@ Independent model-run tests listed these from reading the code or from one obser
 | A restarted worker gets no shards for over 70 s | A replaced straggler gets none for 10 minutes ([workers](../docs/workers.md)) | The tester's reading; not run again |
 | A `WITH HOLD` cursor gets `57P03` after 80 s without a fetch | A scan keeps its timestamp for 30 s after each page ([storage](../docs/storage.md#reading-the-past)), and then fails instead of returning other rows | Documented |
 | After a feed's `FETCH`, an earlier query cursor of the block still returns its older rows | They are the rest of a result that began before the feed's event, and a cursor is insensitive, as in PostgreSQL. A query that begins afterward gets `40001` | Reasoning |
+| A merge that keeps its shards on full log disks puts all state on a worker that cannot hold it | Without those shards, writes get `disk_full` instead ([H60](bugs/H60-rescaling-on-full-log-disks.md)) | A worker with 145% of its budget and spill limit answered reads, suspended nothing, refused growing writes and recovered. One whose own disk is full was not tested |
 | The first read after the promotion of an upgraded standby lacks rows | It was the documented `57P03`, as far as can be told | Of about 2,100 replies in three promotions, each had the right rows or that error, and none had the error after `promote` had returned |
 | `CREATE SNAPSHOT s; COMMIT; SELECT 1/0` in one simple query gets `22012` | The client has received the result of the `COMMIT`, as after `INSERT ...; COMMIT` in PostgreSQL. HTTP and Java get no earlier results, and so get `40003`. The manual now says so | `FailureAfterCommitTest.countsASnapshotCommandAsACommit` |
 | An `UPDATE` of 3 million one-row chunks never ends | It took 41 s for 3 of 6 million indexed chunks on a heap of 256 MB | A run |
