@@ -6,6 +6,7 @@ import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.PackIndex;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,7 +37,8 @@ public final class ArchiveVerifier {
         archive.findIdentity();
         Base newest = archive.findBase(Long.MAX_VALUE);
         long lastSegmentNumber = archive.getSegments().findLastNumber();
-        for (long number = -1; number < newest.number(); ) {
+        long number = -1;
+        while (number < newest.number()) {
             NavigableSet<Long> numbers = listRequiredBaseNumbers(archive);
             try {
                 for (long next : numbers.subSet(number, false, newest.number(), true)) {
@@ -50,6 +52,13 @@ public final class ArchiveVerifier {
                     throw failure;
                 }
             }
+        }
+        if (number < newest.number()) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "the retention of %s deleted base number=%d before it was verified; repeat the command, or raise the retention",
+                    archive,
+                    newest.number());
         }
         RestorePoint.read(archive, null);
         return verifier.ranges;

@@ -3,6 +3,7 @@ package dev.lockstep.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.backup.ArchiveVerifier;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
@@ -11,6 +12,7 @@ import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.ObjectSeries;
+import dev.lockstep.backup.archive.Threads;
 import dev.lockstep.core.Pools;
 import dev.lockstep.query.SnapshotService;
 import dev.lockstep.sequencer.ArchiveStatus;
@@ -20,11 +22,13 @@ import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.simulation.cluster.BackupTools;
+import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
@@ -36,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -96,6 +101,35 @@ class ArchiveRetentionTest extends ArchiveFixture {
         assertThat(verifyArchive())
                 .map(ArchiveVerifier.RestorableRange::firstTimestamp)
                 .containsExactly(firstTimestamp);
+    }
+
+    @Test
+    void failsVerificationWhoseBasesAreDeletedWhileItRuns() {
+        writeBackup(tools, null);
+        Supplier<Long> replacement = Suppliers.memoize(() -> writeBackup(tools, Duration.ZERO));
+        Executor delayedReader = read -> {
+            var _ = replacement.get();
+            read.run();
+        };
+        Archive archive = Archive.open(store.getLocation(null), new Threads(List.of(delayedReader), _ -> {}));
+
+        assertThatThrownBy(() -> ArchiveVerifier.verifyArchive(archive)).hasMessageContaining("before it was verified");
+        assertThat(verifyArchive()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(id = "R1361", failure = "belongs to another history of this cluster")
+    void continuesBackupsAfterCanceledSwitchover() {
+        BackupTools nightly = new BackupTools(cluster, new SimulatedArchiveStore(simulation, "nightly"));
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        waitUntilArchived();
+        long timestamp = writeBackup(nightly, null);
+        // The workload's clients do not expect a standby's refusals.
+        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
+        tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        promoteStandby(tools, null);
+
+        assertThat(writeBackup(nightly, null)).isGreaterThan(timestamp);
     }
 
     @Test
