@@ -21,3 +21,7 @@ heartbeat interval, or four if a node has just died.
 **Tests.** `LogNodeTest.countsBlobsAsUnverifiedUntilItHasReadThemAfterAStart`, `countsBlobsAsUnverifiedAsSoonAsTheViewChanges` and
 `replacesACopyThatTheDiskCannotRead`; `LogMembershipTest.reportsNoAttributesOfANodeThatIsDown` and
 `reportsUnverifiedBlobsUntilAnEmptiedNodeHasItsCopies`.
+
+**A false alarm** (reported as L1480). A rerun of the reproduction on a busy machine had one status with 0 unverified blobs and the blob counts 0, 226 and 226. Only the first count was stale: each node's figures are those of its
+last heartbeat, and the others can finish the repair and report that before the emptied node's next one. They report 0 only once it has confirmed a durable copy of each blob under the current view.
+`LogMembershipTest.hasAllCopiesAtTheFirstStatusWithoutUnverifiedBlobs` had such a status for five of its eight restart times, each with all copies stored. The script compares the counts, so it can fail without a bug.

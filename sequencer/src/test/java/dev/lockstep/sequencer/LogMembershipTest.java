@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogMembershipTest {
     private static final Duration SILENCE = Duration.ofSeconds(8);
@@ -183,6 +184,28 @@ class LogMembershipTest {
                         && "0".equals(getStatus(machine).attributes().get("unverified_blob_count"))));
 
         assertThat(cluster.logNodes.get(leaving.getAddress()).getBlobCount()).isPositive();
+    }
+
+    /** The delays vary the order of the nodes' heartbeats, so the emptied node's last one can precede the repair. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 125, 250, 375, 500, 625, 750, 875})
+    void hasAllCopiesAtTheFirstStatusWithoutUnverifiedBlobs(int restartDelayMillis) {
+        TestCluster small = new TestCluster(1, 3);
+        List<BlobId> written = IntStream.range(0, 30)
+                .mapToObj(_ -> small.writeBlob(BlobKind.CHECKPOINT))
+                .toList();
+        SimulatedNode emptied = small.logMachines.getFirst();
+        emptied.kill();
+        small.simulation.runFor(SILENCE.plusMillis(restartDelayMillis));
+        emptied.getDisk().wipe();
+        emptied.start();
+
+        small.waitUntil(() -> small.getLeader().getNodes().stream()
+                        .filter(node -> "0".equals(node.attributes().get(LogService.UNVERIFIED_COUNT_ATTRIBUTE)))
+                        .count()
+                == 3);
+
+        assertThat(written).allMatch(blob -> small.countCopies(blob) == 3);
     }
 
     private void drainNode(SimulatedNode machine) {
