@@ -10,7 +10,7 @@ Their newest blob was then from an uptime that the sequencers had not reached.
 
 **Fix.** A node fetches only an object that its owner has written or that its claim covers. That was already the rule for the objects that it relies on.
 
-**Not done.** A log node that already has such a blob is still refused, since that is also the evidence of sequencers with old disks. `--discard-after`, with the timestamp in the refusal, starts that cluster and loses nothing.
+**Not done.** A log node that already has such a blob is still refused, since that is also the evidence of sequencers with old disks. `--node-option discard-after=TIMESTAMP`, with the timestamp in the refusal, started such a cluster of 0.2.0 with all its rows, and so did its next start without the option.
 
 **Test.** `ColdCopyTest.recallsNoBlobThatTheOriginalHasWrittenAfterTheSnapshot`.
 

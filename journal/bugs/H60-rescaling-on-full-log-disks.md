@@ -20,6 +20,10 @@ Groups have equal shard counts, so there may be fewer groups than live workers, 
 **Still open.** A merge beyond that limit, as of 5 shards onto 4 workers with one thread each, or from a checkpoint of 0.2.0; and space that is used up between a switch and its first checkpoint.
 [Moving partitions](../partition-moves.md) would fix all, and has not been merged.
 
+**Whether the fewer workers can hold the state** is not checked, as an independent model-run review noted. On real processes, three groups were merged onto one worker, which then had 145% of its memory budget and spill limit.
+It answered reads correctly, suspended no view, refused an insert with `53000`, and the groups split again when the others returned. Without the kept shards, writes are refused too, with `disk_full`, and no checkpoint completes.
+So a check would only choose between two refusals, and was not added. That run had free log disks, and did not fill the worker's own disk.
+
 **Tests.** In `FullLogDisksTest`: `defersARescalingUntilItsFullCheckpointFits`, `abandonsARescalingIfTheSpaceForItsCheckpointIsUsedUp`, `rescalesIfTheFullCheckpointBarelyFits`,
 `checkpointsAfterAMergeWithoutSpaceForAFullCheckpoint` and `checkpointsAfterAMergeOfUnreplicatedGroupsAndAfterTheirSplit`. `checkpointsAfterAMergeOfFiveGroupsWithoutSpaceForAFullCheckpoint` is expected to fail.
 

@@ -21,6 +21,10 @@ The log node's files grew evenly from 0.7 to 2.7 GB, with no peak at a merge, so
 | The watchlist passes the 65,536 rows up to which a join groups its changes | It does so at about minute 28 in all, and later or never on one shard. |
 | A timer | A search found none with a period near 45 minutes. |
 
+**A third attempt** looked for a limit on the count of timestamps. A simulated cluster with a join and a feed committed 204,000 writes, one for each timestamp, which exceeds the day's count at minute 45.
+The slowest write and strict read of each minute took 13 or 14 ms. It ended after 34 simulated minutes, and a simulation shows no CPU time.
+By reading, a log node refuses input once its free space is below a quarter of what it stores, so the day's disks held at most 384 GB, with the garbage of files that are over half live. That supports the first explanation, but proves nothing.
+
 Two explanations remain, which only a run at full scale can separate.
 
 | Explanation | For | Against | Record next time |

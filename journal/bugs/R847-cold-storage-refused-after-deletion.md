@@ -11,4 +11,6 @@ Forgetting the claim when the log nodes run without the option was rejected, sin
 A sound rule would forget it once all log nodes run without the option and lack no leased blob. Each would need a search of all leases for that, and the sequencers a guard against a node that starts with the option meanwhile.
 A mistake there offloads the only copy into an empty mount point, so it was not built for a case that takes one command.
 
+Accepting any location while the cluster needs no object was rejected too, by reading: an unmounted one then gets the first objects.
+
 **Tests.** `ArchiveBindingTest.usesEmptiedColdStorageOnceItHasTheNamedObject` has the remedy, and `usesNewColdStorageAfterItWasTurnedOff` is expected to fail.

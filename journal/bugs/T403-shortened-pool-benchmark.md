@@ -9,4 +9,6 @@ a run at scale 1 had suspended a view of the default pool.
 Writes waited for that long, no view was suspended, and all checks passed. The suspension at scale 1 may need its larger timestamps.
 
 **Still open.** It has not been run at scale 1, which needs an idle 32-core machine with over 80 GB of free disk. So the cause of that suspension is [still unknown](../pools.md#remaining).
-It has no expected-to-fail test, because no failure is known that one could assert: it is a missing measurement, and no known defect.
+
+**No expected-to-fail test can show it.** Such a test must fail in one known way, and the two runs at scale 1 failed in two, of which the second's output was lost. The script passes at every scale that a test can have.
+A check in `benchmarks/known-slow.sh` would assert a failure that has not been seen twice, and a test that lowers `max_operator_heap` until a view is suspended would only show that limit.
