@@ -23,5 +23,5 @@ If a joined scan fails with `22003` or `22008`, the query is now repeated with f
 
 **Attempt.** Marking the equality of intervals as fallible also passed that test. It was dropped, because `WHERE term = '1 day' ORDER BY amount LIMIT 3` then lost its index, and the binder and logged writes read the same marks.
 
-**Still open.** A condition that moves into a joined subquery with its own operators, such as a `UNION ALL`, and an ad hoc `LIKE` on a computed text of over 4 MiB.
+**Still open.** A condition that moves into a joined subquery with its own operators, such as a `UNION ALL`; one on the right side of an outer join or `NOT EXISTS`; and an ad hoc `LIKE` on a computed text of over 4 MiB.
 `ExtremeValueErrorTest.reportsNoExtremeIntervalOfAUnionsRowThatAJoinDrops` is expected to fail.

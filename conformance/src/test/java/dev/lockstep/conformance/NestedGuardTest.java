@@ -173,6 +173,12 @@ class NestedGuardTest {
     }
 
     @Test
+    @KnownBug(id = "R1403", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsTheSortKeyOfAnUncorrelatedSubquery() {
+        compareGuardedView("CASE WHEN id > 2 THEN (SELECT c.id FROM t c ORDER BY c.id / c.divisor LIMIT 1) END");
+    }
+
+    @Test
     @KnownBug(id = "R106", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsTheOutputOfASubqueryByTheOtherSideOfAFullJoin() {
         compareView("""
