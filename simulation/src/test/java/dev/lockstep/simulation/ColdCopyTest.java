@@ -17,6 +17,7 @@ import dev.lockstep.storage.LogObjectStore;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.storage.WriteLease;
 import dev.lockstep.storage.manifest.ManifestTree;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.simulation.SimulatedDisk;
@@ -98,23 +99,42 @@ class ColdCopyTest {
         assertThat(listMissingCounts()).containsExactly("1", "1", "1");
     }
 
-    /** Both histories issue the same writer number, so the copy's write lease covers the original's later blob. */
     @Test
     void recallsNoBlobThatTheOriginalHasWrittenAfterTheSnapshot() {
-        restartGateway();
-        simulation.runFor(Duration.ofSeconds(60));
-        BlobId foreignBlob = offloadBlob("later");
-        startCopyAfter(Duration.ZERO);
-        assertThat(offloadBlob("own").getWriterNumber()).isEqualTo(foreignBlob.getWriterNumber());
+        BlobId foreignBlob = startCopyBesideForeignBlob();
 
         simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.getLogNodes()).noneMatch(node -> node.containsBlob(foreignBlob));
     }
 
-    private void restartGateway() {
-        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
-        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::start);
+    @Test
+    @KnownBug(id = "R1540", failure = "the log nodes after a later claim")
+    void recallsNoBlobOfTheOriginalThatALaterClaimCovers() {
+        BlobId foreignBlob = startCopyBesideForeignBlob();
+        simulation.runFor(Duration.ofSeconds(60));
+
+        restartNodes(NodeRole.SEQUENCER);
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.getLogNodes())
+                .as("the log nodes after a later claim")
+                .noneMatch(node -> node.containsBlob(foreignBlob));
+    }
+
+    /** Both histories issue the same writer number, so the copy's write lease covers the returned blob of the original. */
+    private BlobId startCopyBesideForeignBlob() {
+        restartNodes(NodeRole.GATEWAY);
+        simulation.runFor(Duration.ofSeconds(60));
+        BlobId foreignBlob = offloadBlob("later");
+        startCopyAfter(Duration.ZERO);
+        assertThat(offloadBlob("own").getWriterNumber()).isEqualTo(foreignBlob.getWriterNumber());
+        return foreignBlob;
+    }
+
+    private void restartNodes(NodeRole role) {
+        cluster.getNodes(role).forEach(SimulatedNode::kill);
+        cluster.getNodes(role).forEach(SimulatedNode::start);
     }
 
     /** Writes a cold blob under the lease {@code leaseName}, and waits until no log node has it. */
