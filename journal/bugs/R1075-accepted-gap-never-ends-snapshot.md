@@ -6,7 +6,7 @@
 
 **Cause.** The source waited for that mark in every case.
 
-**Fix.** After a gap that was accepted within a snapshot, the first transaction after the snapshot's rows stands for the mark. The confirmation and the end offsets still apply.
+**Fix.** After a loss of records that was accepted within a snapshot ([W1321](W1321-interrupted-blocking-snapshot-ends.md)), the first transaction after the snapshot's rows stands for the mark. The confirmation and the end offsets still apply.
 Without a gap it does not, since a connector that was restarted with `snapshot.mode=no_data` also streams after an unfinished snapshot.
 
 **Tests.** `SnapshotEndTest`.

@@ -8,4 +8,6 @@
 
 **Fix.** At the first batch that precedes those, `HistoryReader` reads the applied records again, from a minute before it on and at most 131,072. Keeping the versions in the gateway would not have covered a move of the source.
 
+[W1320](W1320-history-is-read-once.md) has since replaced that trigger.
+
 **Test.** `MovedKeyTest.ordersTheEventsOfAKeyThatMovesToAnAddedPartition`, with separate batches and a restart.

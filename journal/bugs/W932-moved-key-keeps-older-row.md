@@ -18,6 +18,9 @@ A gap for each late record of a moved key would be false for any partitioner but
 **What remains.** A record that reaches Kafka after a later one of its row is applied if the source has meanwhile written 131,072 other rows ([W1243](W1243-reconnection-discards-row-versions.md) has the case of a restart). Finding it needs the time of
 every row and of every deleted key, without bound. Two records of one millisecond have no order either, unless they are Debezium's.
 
+**Not tried.** A gap for a record that is earlier than a forgotten one, if the source has since seen some row in two partitions, would narrow it. Without that condition, a broker that pauses for seconds would stop
+a fast source whose keys never move.
+
 **Cost.** A backlog is read at about one fetch of at most 1 MiB a round trip for the densest partition, and up to 64 MiB are buffered. Each row's key is hashed.
 
 **Test.** `MovedKeyTest`, in which `findsALaterRecordAfterAnyNumberOfOtherRows` is the expected failure.

@@ -1,8 +1,8 @@
 package dev.lockstep.connectors.kafka;
 
 import com.google.common.collect.ListMultimap;
+import dev.lockstep.connectors.kafka.DebeziumEvent.Change;
 import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
-import dev.lockstep.connectors.kafka.format.DebeziumChange;
 import dev.lockstep.connectors.source.SourceState;
 import java.util.List;
 import org.apache.kafka.common.utils.Utils;
@@ -10,7 +10,7 @@ import org.apache.kafka.common.utils.Utils;
 /**
  * Finds the rows of Debezium's snapshots that added partitions have put out of order. No transaction counts such a row, so only its
  * partition orders it before the later changes of its key. Once the key has moved to another partition, a delayed or repeated row can
- * arrive after those.
+ * arrive after those. It also finds the original of a repeated change whose key has moved.
  */
 record AddedPartitions(
         SourceState state,
@@ -24,6 +24,9 @@ record AddedPartitions(
 
     /** Precedes a topic's name in the position that is the number of partitions with which a key was last seen to have moved. */
     private static final String USED_COUNT_PREFIX = "used partition count of ";
+
+    /** Precedes a topic's name in the position that is the previous commit LSN of the first change that was seen with that number. */
+    private static final String MOVE_LSN_PREFIX = "first moved key lsn in ";
 
     /** Precedes a topic's name in the position that is the time of its last change before its last gap of this kind, in microseconds. */
     private static final String GAP_TIME_PREFIX = "late row time in ";
@@ -42,18 +45,37 @@ record AddedPartitions(
     }
 
     /** Notes an applied change of queue. The producer uses added partitions only after a refresh of its metadata, which a moved key shows. */
-    void addChange(PartitionQueue queue, DebeziumChange change) {
+    void addChange(PartitionQueue queue, Change change) {
         String topic = queue.getTopic();
         int partitionIndex = queue.getCursor().getPartition().partition();
         int partitionCount = tableQueues.get(topic).size();
         long previousCount = positions.getPosition(PREVIOUS_COUNT_PREFIX + topic);
-        byte[] key = change.recordKey();
+        byte[] key = change.change().recordKey();
         if (key != null
                 && previousCount != 0
+                && positions.getPosition(USED_COUNT_PREFIX + topic) < partitionCount
                 && computePartition(key, partitionCount) == partitionIndex
                 && computePartition(key, previousCount) != partitionIndex) {
-            positions.raisePosition(USED_COUNT_PREFIX + topic, partitionCount);
+            positions.putPosition(USED_COUNT_PREFIX + topic, partitionCount);
+            positions.putPosition(MOVE_LSN_PREFIX + topic, change.previousCommitLsn());
         }
+    }
+
+    /** Returns whether change, which is at the head of queue, can repeat an applied one of the partition that its key had before the last addition. */
+    boolean includesOriginal(PartitionQueue queue, Change change) {
+        String topic = queue.getTopic();
+        List<PartitionQueue> queues = tableQueues.get(topic);
+        long previousCount = positions.getPosition(PREVIOUS_COUNT_PREFIX + topic);
+        byte[] key = change.change().recordKey();
+        boolean followsMove = positions.getPosition(USED_COUNT_PREFIX + topic) == queues.size()
+                && change.previousCommitLsn() > positions.getPosition(MOVE_LSN_PREFIX + topic);
+        if (key == null || previousCount == 0 || followsMove) {
+            return false;
+        }
+        long previousIndex = computePartition(key, previousCount);
+        return queues.stream()
+                .anyMatch(other -> other.getCursor().getPartition().partition() == previousIndex
+                        && appliedChanges.includesChange(other, change));
     }
 
     /**

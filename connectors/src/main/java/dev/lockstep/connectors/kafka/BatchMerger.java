@@ -12,14 +12,13 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * Applies the batches of a topic's partitions in the order of their first timestamps, so that a row's records stay in order when its key
  * moves to another partition. Only each partition's last applied batch can then have a record that is later than an unapplied one.
- * {@link RowVersions} orders those, and a restart reads them again.
+ * {@link RowVersions} orders those, and {@link HistoryReader} restores it after a reconnection.
  */
 final class BatchMerger {
     private static final int MAX_BUFFERED_BYTES = 64 << 20;
@@ -46,16 +45,7 @@ final class BatchMerger {
     /** The partitions whose last fetch had no batch, although it had room. Compaction can remove all that follow a position. */
     private final Set<PartitionCursor> emptyCursors = new HashSet<>();
 
-    private final LongConsumer historyReader;
-
-    /** The latest time at which a batch begins that was read again. Records before those batches may follow an earlier one. */
-    private long knownFromMillis = Long.MIN_VALUE;
-
-    private boolean hasReadHistory;
-
-    /** historyReader runs at most once, with the time of a batch that has reached Kafka after later ones. */
-    BatchMerger(BatchReader batchReader, LongConsumer historyReader) {
-        this.historyReader = historyReader;
+    BatchMerger(BatchReader batchReader) {
         this.batchReader = batchReader;
     }
 
@@ -100,7 +90,6 @@ final class BatchMerger {
                 if (batches == null) {
                     heads.remove(cursor);
                 } else {
-                    readHistoryIfLate(head);
                     appliedBytes += batches.applyNextBatch();
                     cursor.commitSkip();
                     if (updateHead(cursor)) {
@@ -114,16 +103,6 @@ final class BatchMerger {
             }
         }
         releaseLatestBuffers();
-    }
-
-    private void readHistoryIfLate(Head head) {
-        if (head.rank != Rank.APPLIED && head.timeMillis < knownFromMillis && !hasReadHistory) {
-            hasReadHistory = true;
-            historyReader.accept(head.timeMillis);
-        }
-        if (head.cursor.getReadOffset() < head.cursor.getNextOffset()) {
-            knownFromMillis = Math.max(knownFromMillis, head.timeMillis);
-        }
     }
 
     private boolean awaitsFetch(PartitionCursor cursor) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -47,10 +48,13 @@ final class BatchReader {
     private static final int MAX_DECOMPRESSED_BYTES = 4 << 20;
 
     private final RecordHandler handler;
+    private final LongConsumer historyReader;
     private final BufferSupplier buffers = BufferSupplier.create();
 
-    BatchReader(RecordHandler handler) {
+    /** If handler needs the time order, historyReader runs before each new record, with its timestamp. */
+    BatchReader(RecordHandler handler, LongConsumer historyReader) {
         this.handler = handler;
+        this.historyReader = historyReader;
     }
 
     /** Throws if the fetch has failed or shows a gap. */
@@ -230,7 +234,12 @@ final class BatchReader {
         if (handler.needsTimeOrder() && record.offset() < cursor.getNextOffset()) {
             handler.addAppliedRecord(cursor, content);
         }
-        cursor.readRecord(record.offset(), fingerprint, () -> handler.addRecord(cursor, content));
+        cursor.readRecord(record.offset(), fingerprint, () -> {
+            if (handler.needsTimeOrder()) {
+                historyReader.accept(record.timestamp());
+            }
+            handler.addRecord(cursor, content);
+        });
     }
 
     private void rejectRecord(PartitionCursor cursor, RecordBatch batch, long offset, String error) {

@@ -107,7 +107,7 @@ public final class KafkaSource implements Connector {
                     writer,
                     handler);
             if (state.isGapAccepted()) {
-                reader.acceptGap(handler::endGap);
+                reader.acceptGap();
             }
             try {
                 reader.startReading();

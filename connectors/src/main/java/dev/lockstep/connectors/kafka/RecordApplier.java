@@ -94,7 +94,7 @@ final class RecordApplier implements RecordHandler {
     }
 
     @Override
-    public void endGap() {
+    public void endGap(boolean hasLostRecords) {
         state.revealTables();
         markIncomplete();
     }

@@ -18,7 +18,7 @@ interface RecordHandler {
     void commitCurrentAsOf(long timestamp);
 
     /** Adds the end of an accepted gap to the open transaction. */
-    void endGap();
+    void endGap(boolean hasLostRecords);
 
     /** Precedes the first record. endOffsetsFetcher returns the partitions' current end offsets. */
     default void startReading(

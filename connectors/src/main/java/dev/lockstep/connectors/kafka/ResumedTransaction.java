@@ -53,7 +53,7 @@ final class ResumedTransaction {
     }
 
     /**
-     * Returns whether a change without a record key is the next one of its topic. No partition orders those, so they apply as they were sent.
+     * Returns whether change is the next one of its topic, in the order in which they were sent, or repeats an applied one.
      *
      * @param queues those of the topic, which begin with no repeated change
      */
@@ -70,7 +70,7 @@ final class ResumedTransaction {
                         || getOrders(queues.getFirst().getTopic()).contains(change.order() - 1));
     }
 
-    /** needsMerge says whether {@link #isDue} has ordered change. */
+    /** needsMerge says whether change has no record key, and its topic several partitions. */
     void addChange(PartitionQueue queue, Change change, boolean needsMerge) {
         if (needsMerge) {
             lastKeylessChanges.put(queue.getTopic(), change);

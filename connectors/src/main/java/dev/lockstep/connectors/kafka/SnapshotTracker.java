@@ -41,7 +41,7 @@ final class SnapshotTracker {
     /** 1 from a gap at incremental rows that may be newer than the stream, until the tables become available. */
     private static final String EARLY_ROWS_NAME = "snapshot has early rows";
 
-    /** 1 from an accepted gap in an incomplete snapshot, whose last rows may be among the lost records, until the tables become available. */
+    /** 1 from an accepted loss of records in an incomplete snapshot, whose last rows may be among the lost records, until the tables become available. */
     private static final String LOST_ROWS_NAME = "snapshot may lack rows";
 
     /** The ordinal is stored. */
@@ -103,7 +103,7 @@ final class SnapshotTracker {
         positions.putPosition(COMPLETE_NAME, 0);
     }
 
-    /** Notes in the writer's open transaction that it accepts a gap. */
+    /** Notes in the writer's open transaction that it accepts a gap with lost records. */
     void markAcceptedGap() {
         if (!isComplete()) {
             positions.putPosition(LOST_ROWS_NAME, 1);

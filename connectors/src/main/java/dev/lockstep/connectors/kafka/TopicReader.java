@@ -49,6 +49,7 @@ final class TopicReader {
     private final RecordHandler handler;
     private final BatchReader batchReader;
     private final BatchMerger merger;
+    private final HistoryReader history;
     private final TopicMetadata.Description topic;
     private final Map<TopicPartition, Integer> epochs;
     private final RecordFetcher fetcher;
@@ -71,8 +72,9 @@ final class TopicReader {
         this.clientFactory = clientFactory;
         savedGap = new SavedGap(writer, metadata);
         groupOffsets = new GroupOffsets(context, metadata);
-        batchReader = new BatchReader(handler);
-        merger = new BatchMerger(batchReader, this::readHistory);
+        batchReader = new BatchReader(handler, this::readHistory);
+        merger = new BatchMerger(batchReader);
+        history = new HistoryReader(metadata, batchReader);
         topic = metadata.fetchDescription();
         epochs = getEpochs(metadata.fetchOffsets(topic.getPartitions(), OffsetSpec.latest()));
         fetcher = new RecordFetcher(fetchClient, topic, epochs, this::fetchUnchangedTopic);
@@ -83,8 +85,8 @@ final class TopicReader {
                         partition, metadata.formatPartition(partition), writer, groupOffsets, compaction, false));
     }
 
-    /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
-    void acceptGap(Runnable tableRevealer) {
+    /** Passes the losses that the saved gap has named, in one transaction with {@link RecordHandler#endGap}. */
+    void acceptGap() {
         if (metadata.topics().size() > 1 && isTopicReplaced()) {
             throw ConnectorException.createPermanent(
                     "one of the topics %s was replaced, so their transactions no longer match; drop the source, truncate its tables and create it",
@@ -97,7 +99,7 @@ final class TopicReader {
             verifiedCursors = verifyNamedPartitions();
         }
         Map<TopicPartition, Long> resumeOffsets = isDescribed ? chooseResumeOffsets(verifiedCursors) : Map.of();
-        tableRevealer.run();
+        handler.endGap(isDescribed);
         savedGap.removeLosses();
         if (!isDescribed) {
             writer.commitPart();
@@ -224,10 +226,11 @@ final class TopicReader {
     }
 
     private void readHistory(long timeMillis) {
-        try (BrokerClient client = clientFactory.get()) {
-            new HistoryReader(
-                            metadata, new RecordFetcher(client, topic, epochs, this::fetchUnchangedTopic), batchReader)
-                    .readRecords(cursors, timeMillis);
+        if (!history.coversTime(timeMillis)) {
+            try (BrokerClient client = clientFactory.get()) {
+                history.readRecords(
+                        new RecordFetcher(client, topic, epochs, this::fetchUnchangedTopic), cursors, timeMillis);
+            }
         }
     }
 
@@ -250,6 +253,7 @@ final class TopicReader {
         writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
         firstOffsets.forEach((partition, firstOffset) -> getCursor(partition).rewindToLastRecord(firstOffset));
         writer.commitTransaction(PartitionCursor.RECORDS_DELETIONS_NAME, 1);
+        history.setUnreadEndOffsets(copyPositions());
         handler.startReading(cursors.values(), this::requireEndOffsets);
     }
 

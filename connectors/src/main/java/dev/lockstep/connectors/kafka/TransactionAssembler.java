@@ -221,9 +221,11 @@ final class TransactionAssembler implements RecordHandler {
     }
 
     @Override
-    public void endGap() {
+    public void endGap(boolean hasLostRecords) {
         tablesByTopic.values().forEach(DebeziumWriter::markIncomplete);
-        snapshot.markAcceptedGap();
+        if (hasLostRecords) {
+            snapshot.markAcceptedGap();
+        }
         if (OpenTransaction.hasSavedPart(positions)) {
             state.hideTables(PART_REASON, true);
         } else {
@@ -363,7 +365,7 @@ final class TransactionAssembler implements RecordHandler {
         return isComplete;
     }
 
-    /** A key's changes share a partition, so applying each partition's in order, repetitions included, gives the same rows. */
+    /** Applies the changes with a key as they were sent, repetitions included. Added partitions can move a key, so one partition gives no order. */
     private boolean applyResumedChanges(Commit commit, ResumedTransaction resumed) {
         boolean hasProgress;
         do {
@@ -395,9 +397,9 @@ final class TransactionAssembler implements RecordHandler {
                 return true;
             }
             queues.forEach(this::findNextChange);
-            if (!resumed.isDue(next, queues)) {
-                return false;
-            }
+        }
+        if (queues.size() > 1 && !resumed.isDue(next, queues)) {
+            return false;
         }
         applyChange(queue, next, commit);
         resumed.addChange(queue, next, needsMerge);
@@ -434,7 +436,7 @@ final class TransactionAssembler implements RecordHandler {
         }
         applyEvent(queue, change.change());
         appliedChanges.addChange(queue, change, commit);
-        addedPartitions.addChange(queue, change.change());
+        addedPartitions.addChange(queue, change);
     }
 
     /** The progress of a resumed transaction cannot be saved, so that is never split. */
@@ -511,7 +513,7 @@ final class TransactionAssembler implements RecordHandler {
                 ? transaction.getResumedTransaction() == null
                         && change.order() <= transaction.getAppliedCount(queue.getTopic())
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
-        if (isRepeated && !appliedChanges.includesChange(queue, change)) {
+        if (isRepeated && !appliedChanges.includesChange(queue, change) && !addedPartitions.includesOriginal(queue, change)) {
             throw positions.saveGap(
                     state,
                     queue.describeFirstRecord()

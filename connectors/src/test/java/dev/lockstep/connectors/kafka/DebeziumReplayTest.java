@@ -331,6 +331,49 @@ final class DebeziumReplayTest {
         }
     }
 
+    /** Debezium restarts between two updates of one row, and then uses an added partition, or another old one. */
+    @ParameterizedTest
+    @CsvSource({"0, 2", "2, 0", "1, 0"})
+    void ordersTheChangesOfAMovedKeyInTheFirstTransactionAfterARestart(int firstIndex, int secondIndex) {
+        KafkaRecord change = createChange(2, "u", 0);
+        KafkaRecord commit = createCommit(2, 1);
+        String firstValue = change.value().replace("\"lsn\":20", "\"lsn\":19").replace("\"amount\":2", "\"amount\":9");
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addPartition();
+            source.addRecords(List.of(
+                    new KafkaRecord(new TopicPartition("p.s.a", firstIndex), 2, change.key(), firstValue),
+                    new KafkaRecord(commit.partition(), 3, null, createCommit(1, 0).value()),
+                    new KafkaRecord(new TopicPartition("p.s.a", secondIndex), 4, change.key(), change.value()),
+                    new KafkaRecord(commit.partition(), 4, null, commit.value())));
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|2");
+        }
+    }
+
+    /** Transaction 2 is repeated with the added partition. The END record of transaction 4, which follows that move, is lost. */
+    @Test
+    void passesAReplayInAnAddedPartitionButNoUncountedChange() {
+        int id = findId(0, 2);
+        List<KafkaRecord> moved = IntStream.rangeClosed(2, 4)
+                .mapToObj(number -> moveRecord(createChange(number, "u", 0), DebeziumHistory.ADDED_PARTITION, id))
+                .toList();
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(List.of(moveRecord(createChange(2, "u", 0), PARTITION, id), createCommit(2, 1)));
+            source.fetchAllRecords();
+            source.addPartition();
+            source.addRecords(List.of(moved.get(0), createCommit(2, 1), moved.get(1), createCommit(3, 1)));
+            source.addRecords(List.of(createChange(5, "u", 0), createCommit(5, 1)));
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|5", "a|%d|3".formatted(id));
+            source.addRecords(List.of(moved.get(2)));
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has counted");
+        }
+    }
+
     @Test
     void reportsALostPositionAfterStartOffsets() {
         KafkaRecord change = createChange(3, "u", 0);

@@ -307,10 +307,21 @@ final class FakeBroker implements AutoCloseable {
             topic.partitions()
                     .add(new ListOffsetsResponseData.ListOffsetsPartitionResponse()
                             .setPartitionIndex(partition.partitionIndex())
-                            .setOffset(isLatest ? log.values.size() : log.firstOffset)
+                            .setOffset(isLatest ? log.values.size() : findOffset(log, partition.timestamp()))
                             .setLeaderEpoch(state.leaderEpoch));
         }
         return new ListOffsetsResponseData().setTopics(List.of(topic));
+    }
+
+    /** Returns the first offset whose record may have timeMillis or a later time, or -1. A negative time stands for the log's start. */
+    private static int findOffset(Log log, long timeMillis) {
+        for (int offset = log.firstOffset; offset < log.values.size(); offset++) {
+            Matcher keyed = KEYED_VALUE.matcher(log.values.get(offset));
+            if (!keyed.matches() || Long.parseLong(keyed.group(1)) >= timeMillis) {
+                return offset;
+            }
+        }
+        return timeMillis < 0 ? log.firstOffset : -1;
     }
 
     private static ApiMessage fetchRecords(FetchRequest request, State state) throws InterruptedException {

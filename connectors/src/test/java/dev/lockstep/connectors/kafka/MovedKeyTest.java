@@ -3,9 +3,11 @@ package dev.lockstep.connectors.kafka;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.lockstep.connectors.ConnectorCluster;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -94,6 +96,34 @@ final class MovedKeyTest {
     @CsvSource({"false, false", "true, true", "false, true"})
     void ordersTheEventsOfAKeyThatMovesToAnAddedPartition(boolean isOneBatch, boolean isRestarted) {
         assertDelayedInsertIsOmitted(isOneBatch, isRestarted);
+    }
+
+    /**
+     * The numbers are times in seconds. Partition 1 has the newer version of row 1 and another row. After a reconnection, it gets the rows
+     * with laterTimes, and then partition 0 gets the older version.
+     */
+    @ParameterizedTest
+    @CsvSource({"195, 193, ''", "111, 199, 198", "111, 199, 198 197"})
+    void omitsAnOlderRecordAfterAReconnection(int newerTime, int otherTime, String laterTimes) {
+        String record = "at %1$d000 for %2$d {'id':%2$d,'body':'%3$s'}";
+        String first = record.formatted(100, 2, "");
+        List<String> values =
+                new ArrayList<>(List.of(record.formatted(newerTime, 1, "new"), record.formatted(otherTime, 3, "")));
+        setLogs(createLog(first), createLog(values.toArray(String[]::new)));
+        createSource(PLAIN_OPTIONS);
+        waitForRows("SELECT count(*) FROM $t", "3");
+        execute("ALTER SOURCE $t SET (unknown_fields = ignore)");
+        for (String time : Splitter.on(' ').omitEmptyStrings().split(laterTimes)) {
+            values.add(record.formatted(Integer.parseInt(time), Integer.parseInt(time), ""));
+        }
+        FakeBroker.Log newerLog = createLog(values.toArray(String[]::new));
+        setLogs(createLog(first), newerLog);
+        waitForRows("SELECT count(*) FROM $t", Integer.toString(values.size() + 1));
+
+        setLogs(createLog(first, record.formatted(newerTime - 1, 1, "old"), record.formatted(200, 5, "")), newerLog);
+
+        waitForRows("SELECT id FROM $t WHERE id = 5", "5");
+        assertThat(CLUSTER.queryRows("TABLE " + name)).contains("1|new");
     }
 
     @Test

@@ -105,6 +105,11 @@ final class ScriptedSource implements AutoCloseable {
 
     /** Discards all that is not saved, and starts at the saved positions with the current options. */
     void startAttempt() {
+        startAttempt(false);
+    }
+
+    /** With hasLostRecords, an accepted gap counts as one at which the brokers have lost records. */
+    void startAttempt(boolean hasLostRecords) {
         closeWriter();
         ConnectorContext context = new ConnectorContext(
                 CLUSTER.getAccess(),
@@ -119,7 +124,7 @@ final class ScriptedSource implements AutoCloseable {
                 new RecordFormat(context),
                 new TransactionAssembler.Limits(Duration.ZERO, maxPartBytes));
         if (state.isGapAccepted()) {
-            assembler.endGap();
+            assembler.endGap(hasLostRecords);
             writer.commitPart();
         }
         @SuppressWarnings("NullAway") // No record is deleted, so the consumer group is never used.

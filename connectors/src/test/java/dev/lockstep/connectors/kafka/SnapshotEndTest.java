@@ -9,6 +9,8 @@ import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The availability of a Debezium source's tables if no record marks the end of its snapshot. */
 final class SnapshotEndTest {
@@ -31,8 +33,9 @@ final class SnapshotEndTest {
         }
     }
 
-    @Test
-    void endsAtTheFirstTransactionAfterAnAcceptedGap() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void endsAtTheFirstTransactionOnlyAfterAGapWithLostRecords(boolean hasLostRecords) {
         int rowCount = (int) unmarkedRecords.stream()
                 .takeWhile(record -> record.value().contains("\"op\":\"r\""))
                 .count();
@@ -42,7 +45,7 @@ final class SnapshotEndTest {
             source.startAttempt();
             assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has rows");
             source.execute("ALTER SOURCE $s ACCEPT GAP");
-            source.startAttempt();
+            source.startAttempt(hasLostRecords);
             source.startAttempt();
             source.fetchAllRecords();
             assertThat(source.queryRows()).isNull();
@@ -50,7 +53,11 @@ final class SnapshotEndTest {
             source.addRecords(unmarkedRecords.subList(rowCount, unmarkedRecords.size()));
             source.fetchAllRecords();
 
-            assertThat(source.queryRows()).containsAll(history.listExpectedRows());
+            if (hasLostRecords) {
+                assertThat(source.queryRows()).containsAll(history.listExpectedRows());
+            } else {
+                assertThat(source.queryRows()).isNull();
+            }
         }
     }
 

@@ -1,6 +1,6 @@
-# R1460: a blocking snapshot under load is a gap twice
+# R1322: a blocking snapshot under load is a gap twice
 
-**Found by** an independent model-run test of the fixes of the Debezium source, as a lead. With Debezium 3.7.1 and a writer, it then showed in four of four snapshots.
+**Found by** an independent model-run test of the Kafka connectors, from an earlier test's lead. With Debezium 3.7.1 and a writer, it showed in half or more of the snapshots.
 
 **How it showed.** After `ACCEPT GAP`, the source failed again with a row of the same snapshot.
 
