@@ -10,6 +10,6 @@
 
 **Attempt.** Using the current time in every encoder would refuse the retry of an insert that was applied before its default began to fail. A refusal by the gateway is first compared with the applied transactions.
 
-**Limit.** A default that begins to fail between the check and the commit, or while a source runs, still stores its error, as an overflowing sum does.
+**Limit.** A default that begins to fail between the check and the commit still stores its error, as an overflowing sum does.
 
 **Test.** `FailingDefaultTest`. The test of [W881](W881-padded-insert-stores-null-in-not-null-column.md) now reaches the workers without that check.

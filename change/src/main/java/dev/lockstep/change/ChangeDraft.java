@@ -55,6 +55,9 @@ public final class ChangeDraft {
     private final Supplier<TargetTable> target;
     private final @Nullable Evaluator[] defaultEvaluators;
     private final long[] defaultFingerprints;
+    /** The {@code now()} of each evaluator. */
+    private final long[] defaultCheckMillis;
+
     private final BitSet givenColumns = new BitSet();
     private IntConsumer givenColumnListener = _ -> {};
     private final BitSet timeDependentDefaults = new BitSet();
@@ -84,6 +87,7 @@ public final class ChangeDraft {
         roles = new Role[columnCount];
         defaultEvaluators = new Evaluator[columnCount];
         defaultFingerprints = new long[columnCount];
+        defaultCheckMillis = new long[columnCount];
         columnWords = new long[columnCount];
         changeWords = new long[columnCount];
     }
@@ -237,9 +241,15 @@ public final class ChangeDraft {
         if (evaluator == null) {
             Expression value = target.get().defaults().get(column);
             timeDependentDefaults.set(column, Expressions.containsNow(value));
-            evaluator = Evaluator.create(Expressions.bindNow(value, target.get().checkMillis()), builder.getPool());
-            defaultEvaluators[column] = evaluator;
             defaultFingerprints[column] = computeFingerprint(value);
+        }
+        long checkMillis =
+                timeDependentDefaults.get(column) && target.get().checksCurrentTime() ? System.currentTimeMillis() : 0;
+        if (evaluator == null || checkMillis != defaultCheckMillis[column]) {
+            Expression value = Expressions.bindNow(target.get().defaults().get(column), checkMillis);
+            evaluator = Evaluator.create(value, builder.getPool());
+            defaultEvaluators[column] = evaluator;
+            defaultCheckMillis[column] = checkMillis;
         }
         if (timeDependentDefaults.get(column)) {
             if (table.primaryKey().contains(column)) {
@@ -250,7 +260,7 @@ public final class ChangeDraft {
             }
             deferredColumns.set(column);
         }
-        if (timeDependentDefaults.get(column) && target.get().checkMillis() == 0) {
+        if (timeDependentDefaults.get(column) && !target.get().checksCurrentTime()) {
             roles[column] = Role.VALUE;
         } else {
             putWord(Role.VALUE, column, ValueChecker.checkDefault(table, column, evaluator.evaluate(columnWords)));

@@ -201,7 +201,7 @@ public final class LockstepClient implements AutoCloseable {
                 table,
                 new ByteReader(description.defaults()).readList(ExpressionCodec::read),
                 description.minInsertWidth(),
-                0);
+                false);
     }
 
     private QueryResult toQueryResult(RequestChannel.Reply reply) {

@@ -9,13 +9,14 @@ import java.util.List;
  *
  * @param minInsertWidth omitted last columns from this index on are left to the workers, so that a retry has the same
  *     content after such a column was added
- * @param checkMillis the {@code now()} for which an omitted column's default must be valid; 0 if an insert may repeat an applied one, since its
- *     encoding must then not depend on the time, and only the gateway checks a default that uses {@code now()}
+ * @param checksCurrentTime whether an omitted column's default must be valid for the current {@code now()}; false if an insert may repeat an
+ *     applied one, since its encoding must then not depend on the time, and only the gateway checks a default that uses {@code now()}
  */
-public record TargetTable(TableDefinition definition, List<Expression> defaults, int minInsertWidth, long checkMillis) {
+public record TargetTable(
+        TableDefinition definition, List<Expression> defaults, int minInsertWidth, boolean checksCurrentTime) {
     /** Creates a table for inserts that repeat no applied one. */
     public TargetTable(TableDefinition definition, List<Expression> defaults) {
-        this(definition, defaults, definition.columns().size(), System.currentTimeMillis());
+        this(definition, defaults, definition.columns().size(), true);
     }
 
     /** Returns a table whose omitted columns are NULL. */

@@ -32,6 +32,7 @@ final class RowRecordReader {
     private final RowWriter rows;
     private final @Nullable DebeziumWriter changes;
     private final RecordSnapshotCheck snapshotCheck;
+    private final KeyEncodingCheck keyEncodingCheck;
     private final boolean allowsCompaction;
     private final int keyColumnCount;
     private @Nullable RowVersions versions;
@@ -44,6 +45,7 @@ final class RowRecordReader {
                 ? format.createDebeziumWriter(table, context.getOption("topic"), writer)
                 : null;
         snapshotCheck = new RecordSnapshotCheck(context.getCluster(), table.definition(), writer, state);
+        keyEncodingCheck = new KeyEncodingCheck(format.createDecoder(), writer, state);
         allowsCompaction = Boolean.parseBoolean(context.getOption("allow_compaction", "false"));
         keyColumnCount = table.definition().primaryKey().size();
     }
@@ -68,6 +70,10 @@ final class RowRecordReader {
     void addChanges(PartitionCursor cursor, SourceRecord record) {
         JsonNode value = decodeValue(record);
         List<RowChange> rowChanges = listRowChanges(cursor, record, value);
+        byte[] recordKey = record.key();
+        if (changes != null && allowsCompaction && recordKey != null) {
+            keyEncodingCheck.checkKey(cursor, recordKey);
+        }
         if (changes != null && !value.isNull()) {
             snapshotCheck.checkEvent(cursor, value, record.timeMillis());
         }

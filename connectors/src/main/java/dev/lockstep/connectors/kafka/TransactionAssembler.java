@@ -513,7 +513,9 @@ final class TransactionAssembler implements RecordHandler {
                 ? transaction.getResumedTransaction() == null
                         && change.order() <= transaction.getAppliedCount(queue.getTopic())
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
-        if (isRepeated && !appliedChanges.includesChange(queue, change) && !addedPartitions.includesOriginal(queue, change)) {
+        if (isRepeated
+                && !appliedChanges.includesChange(queue, change)
+                && !addedPartitions.includesOriginal(queue, change)) {
             throw positions.saveGap(
                     state,
                     queue.describeFirstRecord()

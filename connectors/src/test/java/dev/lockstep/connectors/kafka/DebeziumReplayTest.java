@@ -342,7 +342,8 @@ final class DebeziumReplayTest {
             source.addPartition();
             source.addRecords(List.of(
                     new KafkaRecord(new TopicPartition("p.s.a", firstIndex), 2, change.key(), firstValue),
-                    new KafkaRecord(commit.partition(), 3, null, createCommit(1, 0).value()),
+                    new KafkaRecord(
+                            commit.partition(), 3, null, createCommit(1, 0).value()),
                     new KafkaRecord(new TopicPartition("p.s.a", secondIndex), 4, change.key(), change.value()),
                     new KafkaRecord(commit.partition(), 4, null, commit.value())));
 

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.connectors.ConnectorCluster;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gaps of a source with {@code atomicity = record}. In SQL, {@code $t} stands for the name of the source and its table. */
 @Timeout(300)
@@ -114,6 +118,52 @@ final class RecordGapTest {
         createSource(DEBEZIUM_OPTIONS + ", allow_compaction = true");
 
         waitForIds("2");
+    }
+
+    /** Row 1 was deleted after the key's type had changed, and its tombstone has been removed. */
+    @ParameterizedTest
+    @ValueSource(strings = {"{'id':'2'}", "{'schema':{'type':'struct'},'payload':{'id':2}}"})
+    void reportsAChangedKeyEncodingInACompactedTopicOnce(String changedKey) {
+        setValues(
+                0,
+                "at 1 for {'id':1} " + formatEvent("c", 1, 10),
+                FakeBroker.COMPACTED,
+                "at 2 for " + changedKey + " " + formatEvent("c", 2, 20),
+                "at 3 for {'id':3} " + formatEvent("c", 3, 30));
+
+        createSource(DEBEZIUM_OPTIONS + ", allow_compaction = true");
+
+        acceptGap("has another schema");
+        waitForIds("1", "2", "3");
+    }
+
+    /** As above, but no record has the changed encoding any more. */
+    @Test
+    @KnownBug(id = "W1325", failure = "the state after the removed tombstone")
+    void restoresNoRowOfAnEarlierKeyEncoding() {
+        setValues(0, "at 1 for {'id':1} " + formatEvent("c", 1, 10), FakeBroker.COMPACTED, FakeBroker.MARKER);
+
+        createSource(DEBEZIUM_OPTIONS + ", allow_compaction = true");
+
+        String query =
+                "SELECT state FROM lockstep.connectors WHERE name = '%s' AND (state = 'failed' OR position = '0:3')"
+                        .formatted(name);
+        waitUntil(() -> assertThat(CLUSTER.queryRows(query)).isNotEmpty());
+        assertThat(queryStatus()).as("the state after the removed tombstone").startsWith("failed");
+    }
+
+    @Test
+    void stopsAtADefaultThatBeginsToFail() {
+        Instant endTime = Instant.now().plusSeconds(2);
+        execute("ALTER TABLE $t ADD n int NOT NULL DEFAULT 0, ALTER n SET DEFAULT CASE WHEN now() < '%s' THEN 1 END"
+                .formatted(endTime));
+        setValues(0, "{'id':1}");
+        createSource("on_error = stop");
+        waitUntil(() -> assertThat(Instant.now()).isAfter(endTime.plusMillis(1)));
+
+        setValues(0, "{'id':1}", "{'id':2}");
+
+        waitUntil(() -> assertThat(queryStatus()).startsWith("failed").contains("column \"n\""));
     }
 
     @Test

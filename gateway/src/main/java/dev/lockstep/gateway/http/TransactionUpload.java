@@ -157,11 +157,7 @@ final class TransactionUpload {
         CatalogTable table =
                 producerId == null ? findCurrentTable(spellings) : findProducerTable(producerId, spellings);
         parsedTables = Sets.union(parsedTables, Set.of(table)).immutableCopy();
-        return new TargetTable(
-                table.definition(),
-                table.defaults(),
-                getMinInsertWidth(table),
-                producerId == null ? System.currentTimeMillis() : 0);
+        return new TargetTable(table.definition(), table.defaults(), getMinInsertWidth(table), producerId == null);
     }
 
     /** Only a retry may omit an added column that needs a value, since it may have been applied before that. */

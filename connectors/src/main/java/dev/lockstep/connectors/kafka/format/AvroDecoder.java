@@ -88,6 +88,12 @@ public final class AvroDecoder implements RecordDecoder {
                                 : field.schema().getObjectProp("connect.default") != null);
     }
 
+    @Override
+    public int computeEncodingHash(byte[] bytes) {
+        decodeBytes(bytes);
+        return ByteBuffer.wrap(bytes).getInt(1);
+    }
+
     private JsonNode readValue(Schema schema, int depth) throws IOException {
         if (schema.isUnion()) {
             return readValue(readElement(schema.getTypes()), depth);

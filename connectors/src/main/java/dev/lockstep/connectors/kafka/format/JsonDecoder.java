@@ -73,6 +73,17 @@ public final class JsonDecoder implements RecordDecoder {
                                 .equals(payload.path(field.path("field").asText())));
     }
 
+    @Override
+    public int computeEncodingHash(byte[] bytes) {
+        JsonNode root = parseJson(bytes, 0, bytes.length);
+        return root.path("schema").isObject() && root.has("payload")
+                ? root.get("schema").toString().hashCode()
+                : root.propertyStream()
+                        .map(field -> field.getKey() + ":" + field.getValue().getNodeType())
+                        .toList()
+                        .hashCode();
+    }
+
     static JsonNode parseJson(byte[] bytes, int offset, int length) {
         try (JsonParser parser = new SignedZeroParser(MAPPER.createParser(bytes, offset, length))) {
             return requireNonNullElse(MAPPER.readValue(parser, JsonNode.class), NullNode.getInstance());

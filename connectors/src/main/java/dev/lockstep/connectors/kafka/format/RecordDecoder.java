@@ -17,6 +17,9 @@ public interface RecordDecoder {
     /** Returns false only if bytes has the schema of a record, and no field has its default there. It throws like {@link #decodeBytes}. */
     boolean mayHaveDefault(byte[] bytes);
 
+    /** Returns a hash of what, besides its values, decides bytes: the schema, or else the fields' names and types. It throws like {@link #decodeBytes}. */
+    int computeEncodingHash(byte[] bytes);
+
     @FormatMethod
     static LockstepException createError(String format, @Nullable Object... arguments) {
         return new LockstepException(ErrorCode.INVALID_REQUEST, String.format(format, arguments));
