@@ -1,6 +1,6 @@
 # R1403: a `CASE` does not guard the sort key of an uncorrelated subquery
 
-**Found by** a model-run comparison of ad hoc queries with views, after the fix of [W1200](W1200-index-hides-error-of-sort-key.md).
+**Found by** a model-run comparison of ad hoc queries with views, after the fix of [W1200](W1200-index-hides-error-of-sort-key.md). An independent model-run test of that fix found it too, as R1501.
 
 **How it shows.** `CASE WHEN false_for_all_rows THEN (SELECT id FROM t ORDER BY code::int LIMIT 1) END` reports the cast's error, where PostgreSQL returns NULL.
 It did so before that fix too, except for a costly later key of an ad hoc query's row beyond the limit.

@@ -11,7 +11,7 @@ A filter's work for each page is already bounded, and the shards still return on
 
 **Attempt.** Sending all rows to the gateway for such a key was undone, because it made plain queries fail ([R1281](R1281-limit-with-computed-key-exceeds-memory.md)).
 
-**Cost.** Such a query uses no index for its order, and evaluates the key twice for each row. A chunk whose keys exceed a page's work reaches the gateway unreduced.
+**Cost.** Such a query uses no index for its order, and evaluates the key for each row. The gateway does so for a chunk whose keys exceed a page's work ([R1500](R1500-costly-sort-key-exceeds-memory.md)).
 A concatenation alone does not count as failing: its limit of 16 Mi characters bounds memory, and PostgreSQL returns the rows too.
 
 **Tests.** `IndexTest.reportsTheErrorOfARowBeyondTheLimitWithAndWithoutAnIndex` and `reportsTheErrorOfACostlyLaterSortKey`.

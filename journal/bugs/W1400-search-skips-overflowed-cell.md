@@ -10,6 +10,6 @@
 
 **Cost.** A shard with over 1,024 such cells of a table scans it. So does a read of a timestamp before the last one lost its overflow.
 
-**Limit.** The errors that release 0.1.0 stored in cells have no record, so a search still skips their rows.
+**Limit.** Other errors in cells have no record; see [W1503](W1503-search-skips-stored-error.md).
 
 **Test.** `IndexTest.reportsAnOverflowedCellBeyondTheLimit`.

@@ -9,12 +9,16 @@ import com.google.common.reflect.Reflection;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.query.budget.QueryResources;
 import dev.lockstep.state.chunk.StoredIndexes;
+import dev.lockstep.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -283,6 +287,57 @@ final class IndexTest {
             assertThatThrownBy(() -> runScript(session, query + " AS OF " + overflowTimestamp), query)
                     .hasMessageContaining("out of range");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "CREATE INDEX ON accounts (rank)"})
+    void letsANullConjunctHideAnOverflowedCell(String statement) {
+        runScript(session, "CREATE TABLE accounts (id integer PRIMARY KEY, rank integer, balance integer)");
+        runScript(session, "INSERT INTO accounts SELECT id, nullif(id, 5), 1 FROM generate_series(1, 100) id");
+        runScript(session, statement);
+        addToBalance(5, Integer.MAX_VALUE);
+
+        for (String clause : List.of("", "ORDER BY id DESC LIMIT 1")) {
+            assertThat(runScript(session, "SELECT id FROM accounts WHERE rank = 11 AND balance > 0 " + clause))
+                    .containsExactly("11");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "W1503", failure = "Expecting code to raise a throwable")
+    void reportsAStoredErrorBeyondTheLimit() {
+        runScript(session, "CREATE TABLE accounts (id integer PRIMARY KEY, balance integer)");
+        runScript(session, "INSERT INTO accounts SELECT id, 1 FROM generate_series(1, 100) id");
+        runScript(session, "CREATE INDEX ON accounts (id)");
+        TableDefinition table =
+                engine.backend.getCachedCatalog().getTable("accounts").definition();
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        new ChangeDraft(table, () -> TargetTable.of(table), builder)
+                .putValue(ChangeDraft.Role.VALUE, 0, 0L)
+                .appendInsertIfAbsent(BitSet.valueOf(new long[] {0b10}), ErrorCode.DIVISION_BY_ZERO, 0);
+        builder.commitTransaction();
+        engine.backend.runStep(1, List.of(builder.buildSegment()), null);
+        assertThat(findOutcome(engine.backend.openSession(), "SELECT count(*) FROM accounts WHERE balance > 0"))
+                .isEqualTo("22012");
+
+        assertThatThrownBy(() -> runScript(session, "SELECT max(id) FROM accounts WHERE balance > 0"))
+                .hasMessageContaining("division by zero");
+    }
+
+    /** The shards leave these keys to the gateway, and all rows together exceed the user's memory. */
+    @Test
+    void reducesTheRowsWhoseSortKeyIsTooCostlyForAShard() {
+        runScript(session, "CREATE TABLE documents (id integer PRIMARY KEY, body text)");
+        runScript(
+                session,
+                "INSERT INTO documents SELECT id, repeat(md5(id::text) || ' ', 60) FROM generate_series(1, 12000) id");
+        SqlSession limited = new SqlSession(
+                createRecorder(), EmbeddedBackend.USER_NAME, QueryResources.create(32 << 20, 64 << 20, 4));
+
+        assertThat(runScript(
+                        limited,
+                        "SELECT id FROM documents ORDER BY id DESC, regexp_replace(body, '[0-9]+', '', 'g') LIMIT 2"))
+                .containsExactly("12000", "11999");
     }
 
     private void addToBalance(long id, long amount) {

@@ -63,6 +63,7 @@ final class PageBuilder implements AutoCloseable {
     private boolean hasChecked;
     private @Nullable Batch deferredRows;
     private @Nullable String errorCell;
+    private @Nullable RowFilter guardedFilter;
 
     private static final class WorkLimitException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -223,6 +224,11 @@ final class PageBuilder implements AutoCloseable {
     private void handleFilterFailure(Batch rows, int row, long errorWord) {
         if (request.keepsFailingRows()) {
             addRow(rows, row);
+            return;
+        }
+        // The selector lets a NULL conjunct hide only the errors of fallible ones, but a cell can hold one too.
+        guardedFilter = guardedFilter != null ? guardedFilter : new RowFilter(predicate);
+        if (!Words.isError(guardedFilter.evaluateRow(rows, row, pool))) {
             return;
         }
         throw table == null

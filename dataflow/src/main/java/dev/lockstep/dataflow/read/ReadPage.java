@@ -69,6 +69,19 @@ public record ReadPage(
         }
     }
 
+    /** Like {@link #appendTo(Batch, ValuePool)}, but first applies the limit of {@code request} to the deferred rows, which the shard could not reduce. */
+    public void appendTo(Batch batch, ValuePool pool, ReadRequest request) {
+        if (deferredRows.length == 0 || !(request.reduction() instanceof Reduction.FirstRows first)) {
+            appendTo(batch, pool);
+            return;
+        }
+        Batch matches = new Batch(batch.getColumnCount());
+        ValuePool pagePool = new ValuePool();
+        appendTo(matches, pagePool);
+        of(new PageReducer(matches, request.columns(), pagePool).reduceRows(first), pagePool, nextPosition, errors)
+                .appendTo(batch, pool);
+    }
+
     /** Returns all rows, which have {@code columnCount} columns, in the encoding of {@link #rows}. */
     public byte[] encodeAllRows(int columnCount) {
         if (deferredRows.length == 0) {

@@ -19,7 +19,7 @@ public final class RowFilter {
 
     public RowFilter(Expression predicate) {
         BitSet columns = Expressions.getReferencedColumns(predicate);
-        this.predicate = Evaluator.create(Expressions.guardFallibleConjuncts(predicate), pool);
+        this.predicate = Evaluator.create(Expressions.rejectNullConjuncts(predicate), pool);
         this.columnIndexes = columns.stream().toArray();
         this.row = new long[columns.length()];
     }

@@ -14,7 +14,6 @@ import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.ScanRequest;
-import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -176,7 +175,8 @@ final class ScanReductions {
         return Expressions.and(keys.stream()
                 .map(SortKey::expression)
                 .filter(ScanReductions::hasDataError)
-                .map(ErrorChecks::createCheck)
+                // ErrorChecks.createCheck would evaluate the key twice.
+                .map(key -> Expressions.not(Expressions.isNull(Expressions.isNull(key))))
                 .toList());
     }
 

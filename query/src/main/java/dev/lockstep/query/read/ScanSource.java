@@ -26,6 +26,7 @@ public final class ScanSource implements RowSource, AutoCloseable {
     private static final long FIRST_FETCH_BYTES = 32 << 10;
 
     private final RowScan scan;
+    private final ReadRequest request;
     private final Waiter waiter;
     private final QueryMeter meter;
     private final ValuePool pool;
@@ -44,6 +45,7 @@ public final class ScanSource implements RowSource, AutoCloseable {
             Waiter waiter,
             QueryMeter meter,
             ValuePool pool) {
+        this.request = request;
         this.waiter = waiter;
         this.meter = meter;
         this.pool = pool;
@@ -87,7 +89,7 @@ public final class ScanSource implements RowSource, AutoCloseable {
             meter.recordErrorCell(page.errorCell());
         }
         if (localFilter == null) {
-            page.appendTo(rows, pool);
+            page.appendTo(rows, pool, request);
         } else {
             Batch unfiltered = new Batch(scannedColumnCount);
             ValuePool pagePool = new ValuePool();
