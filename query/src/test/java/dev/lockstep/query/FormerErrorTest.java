@@ -5,6 +5,12 @@ import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -15,6 +21,7 @@ final class FormerErrorTest {
     private final EmbeddedBackend backend = new EmbeddedBackend(2);
 
     private final SqlSession writer = backend.openSession();
+    private final List<Expression> scanFilters = new ArrayList<>();
 
     @Test
     void reportsAnErrorOutsideTheFilterIfTheFormerPoolCannotTell() {
@@ -30,6 +37,22 @@ final class FormerErrorTest {
         assertThat(readFirstRatio(true)).isEqualTo("22012");
     }
 
+    /** Only the whole view is subject to the limits of a query. */
+    @Test
+    @KnownBug(id = "R1521", failure = "the filters of the scans")
+    void filtersTheScansOfAViewWithoutFailingExpressions() {
+        runScript(writer, """
+                CREATE TABLE rates (id integer PRIMARY KEY, divisor integer);
+                CREATE MATERIALIZED VIEW ratios AS SELECT id, divisor AS ratio FROM rates""");
+        runScript(writer, "INSERT INTO rates VALUES (1, 10), (2, 5)");
+        assertThat(readFirstRatio(false)).isEqualTo("ok");
+        assertThat(scanFilters).isNotEmpty().doesNotContain(Expressions.TRUE);
+
+        assertThat(readFirstRatio(true)).isEqualTo("ok");
+
+        assertThat(scanFilters).as("the filters of the scans").doesNotContain(Expressions.TRUE);
+    }
+
     private String readFirstRatio(boolean mayHaveFormerError) {
         Backend moved = Reflection.newProxy(Backend.class, (_, method, arguments) -> switch (method.getName()) {
             case "acquireSnapshot" ->
@@ -37,6 +60,10 @@ final class FormerErrorTest {
                         .thenApply(snapshot -> new Snapshot(snapshot.timestamp(), snapshot.catalog(), true));
             case "hasFreedRows" -> CompletableFuture.completedFuture(true);
             case "mayHaveFormerError" -> CompletableFuture.completedFuture(mayHaveFormerError);
+            case "openScan" -> {
+                scanFilters.add(((ReadRequest) arguments[1]).filter());
+                yield method.invoke(backend, arguments);
+            }
             default -> method.invoke(backend, arguments);
         });
         return findOutcome(

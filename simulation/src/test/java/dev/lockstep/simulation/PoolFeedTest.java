@@ -176,16 +176,29 @@ class PoolFeedTest {
     }
 
     @Test
+    void readsBeforeAMoveWhileTheFormerPoolIsPaused() {
+        cluster.runStatement("CREATE MATERIALIZED VIEW risk_max WITH (pool = 'risk') AS SELECT max(id) FROM rates");
+        long timestamp = moveViewToDefaultPool();
+        restartGateways();
+        cluster.waitFor(cluster.gateway.fetchStatistics("risk"));
+        cluster.runSeconds(3);
+        Snapshot snapshot = cluster.waitFor(cluster.gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
+        int viewId = snapshot.catalog().getRelation("risk_count").id();
+        cluster.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::pause);
+
+        var mayHaveError = cluster.gateway
+                .hasFreedRows(snapshot, viewId)
+                .thenCompose(_ -> cluster.gateway.mayHaveFormerError(snapshot, viewId));
+        cluster.runSeconds(4);
+
+        assertThat(mayHaveError).isCompletedWithValue(true);
+    }
+
+    @Test
     void readsBeforeAMoveWithoutWaitingForAFormerPoolThatIsDown() {
-        long timestamp = cluster.gateway.getPublishedTimestamp();
-        cluster.runStatement("ALTER MATERIALIZED VIEW risk_count SET (pool = 'default')");
-        cluster.runSeconds(5);
+        long timestamp = moveViewToDefaultPool();
         cluster.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::kill);
-        for (SimulatedNode gateway : cluster.engine.getCluster().getNodes(NodeRole.GATEWAY)) {
-            gateway.kill();
-            gateway.start();
-        }
-        cluster.waitForGateway();
+        restartGateways();
         Snapshot snapshot = cluster.waitFor(cluster.gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
 
         int viewId = snapshot.catalog().getRelation("risk_count").id();
@@ -194,6 +207,22 @@ class PoolFeedTest {
         cluster.runSeconds(1);
         assertThat(isFreed).isCompletedWithValue(true);
         assertThat(mayHaveError).isCompletedWithValue(true);
+    }
+
+    /** Returns a timestamp before the move. */
+    private long moveViewToDefaultPool() {
+        long timestamp = cluster.gateway.getPublishedTimestamp();
+        cluster.runStatement("ALTER MATERIALIZED VIEW risk_count SET (pool = 'default')");
+        cluster.runSeconds(5);
+        return timestamp;
+    }
+
+    private void restartGateways() {
+        for (SimulatedNode gateway : cluster.engine.getCluster().getNodes(NodeRole.GATEWAY)) {
+            gateway.kill();
+            gateway.start();
+        }
+        cluster.waitForGateway();
     }
 
     private long getOutageMillis(List<String> viewNames) {

@@ -6,14 +6,20 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.ViewPlacement;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.transport.Cancellable;
+import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.rpc.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The errors that views had before they moved. A read must report them, although its filter might avoid the row. Confined to the event loop. */
-record FormerErrors(PoolReaders pools) {
+record FormerErrors(Environment environment, PoolReaders pools) {
+    /** A pool that has neither answered nor published for this long counts as unable to tell. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
+
     /** Returns the view's state if it has moved since the snapshot, and a row kept it in error then. The result is empty if the former pool cannot tell. */
     CompletableFuture<Optional<ViewState>> findError(Snapshot snapshot, int viewId) {
         return fetchError(snapshot, viewId).exceptionally(_ -> Optional.empty());
@@ -49,17 +55,25 @@ record FormerErrors(PoolReaders pools) {
     }
 
     private CompletableFuture<Optional<ViewState>> findState(String pool, Snapshot snapshot, int viewId) {
-        if (pools.openReader(pool).timeline().getPublishedTimestamp() == 0) {
+        Timeline timeline = pools.openReader(pool).timeline();
+        if (timeline.getPublishedTimestamp() == 0) {
             // The pool may be gone, so it is not awaited.
             return CompletableFuture.failedFuture(
                     LockstepException.format(ErrorCode.UNAVAILABLE, "pool=%s has published no timestamp", pool));
         }
-        return pools.hasComputed(pool, snapshot)
+        CompletableFuture<Optional<ViewState>> state = pools.hasComputed(pool, snapshot)
                 .thenCompose(isComputed -> isComputed
                         ? pools.openReader(pool)
                                 .viewStates()
                                 .getViewState(snapshot.catalog(), viewId, snapshot.timestamp())
                                 .thenApply(Optional::of)
                         : completedFuture(Optional.empty()));
+        Cancellable timer = environment.getScheduler().scheduleRepeating(SILENCE_TIMEOUT, () -> {
+            if (timeline.getStallMillis() >= SILENCE_TIMEOUT.toMillis()) {
+                state.completeExceptionally(
+                        LockstepException.format(ErrorCode.UNAVAILABLE, "pool=%s has not answered", pool));
+            }
+        });
+        return state.whenComplete((_, _) -> timer.cancel());
     }
 }

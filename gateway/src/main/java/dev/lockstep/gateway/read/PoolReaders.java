@@ -209,7 +209,7 @@ public final class PoolReaders {
                     if (isComputed) {
                         return completedFuture(createScan(reader, snapshot, request));
                     }
-                    return new FormerErrors(this)
+                    return new FormerErrors(environment, this)
                             .findError(snapshot, relationId)
                             .thenApply(state -> {
                                 String name = snapshot.catalog()
@@ -233,7 +233,7 @@ public final class PoolReaders {
         return isComputed(snapshot, viewId).thenCompose(isComputed -> {
             if (!isComputed) {
                 return snapshot.isAsOf()
-                        ? new FormerErrors(this)
+                        ? new FormerErrors(environment, this)
                                 .findError(snapshot, viewId)
                                 .thenCompose(error -> error.isPresent()
                                         ? completedFuture(false)
@@ -247,7 +247,7 @@ public final class PoolReaders {
     }
 
     public CompletableFuture<Boolean> isViewInError(Snapshot snapshot, int viewId) {
-        return new FormerErrors(this)
+        return new FormerErrors(environment, this)
                 .findError(snapshot, viewId)
                 .thenCompose(error -> error.isPresent()
                         ? completedFuture(true)
@@ -256,7 +256,7 @@ public final class PoolReaders {
 
     /** See {@link dev.lockstep.query.Backend#mayHaveFormerError}. */
     public CompletableFuture<Boolean> mayHaveFormerError(Snapshot snapshot, int viewId) {
-        return new FormerErrors(this).mayHaveError(snapshot, viewId);
+        return new FormerErrors(environment, this).mayHaveError(snapshot, viewId);
     }
 
     /** See {@link dev.lockstep.query.Backend#isCatalogCommitted}. */

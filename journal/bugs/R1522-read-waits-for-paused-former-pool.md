@@ -1,0 +1,11 @@
+# R1522: a read before a move waited 21 s for each view of a paused former pool
+
+**Found by** an independent model-run test of [W1341](W1341-read-misses-error-of-former-pool.md)'s fix, which had doubled the wait.
+
+**Cause.** [R954](R954-read-before-move-waits-for-former-pool.md) skipped only a pool that had published nothing to the gateway. Any other was asked twice for each view, with the 10 s of retries of a read.
+
+**Fix.** The lookup ends once the pool has neither answered nor published for 1 s. The view's whole query is then evaluated, so the answer does not depend on that time.
+
+**Cost.** Such a read still waits for about 2 s for each view. A short pause of the former pool now also leads to the whole evaluation; see [R1521](R1521-lookup-evaluates-whole-moved-view.md).
+
+**Test.** `PoolFeedTest.readsBeforeAMoveWhileTheFormerPoolIsPaused`.
