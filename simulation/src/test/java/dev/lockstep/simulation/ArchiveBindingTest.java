@@ -254,15 +254,35 @@ class ArchiveBindingTest extends ArchiveFixture {
         assertThat(leases.hashSnapshots()).isZero();
     }
 
+    /** The drop has listed the snapshots, and waits for the same base as the demotion. */
+    @Test
+    void refusesDropOfSnapshotThatSpansDemotion() {
+        EngineCluster idle = startIdlePrimary(true);
+        BackupTools primary = new BackupTools(idle.getCluster(), store);
+        SimulatedNode gateway = primary.cluster().getNodes(NodeRole.GATEWAY).getFirst();
+        SnapshotService snapshots = idle.pickGateway().findSnapshotService().orElseThrow();
+        LeaseTable leases = primary.cluster().getSequencers().getFirst().getLeases();
+        store.setRefusedPrefix("base/");
+        var _ = snapshots.createSnapshot("closing", null, () -> {});
+        simulation.runUntil(() -> leases.hashSnapshots() != 0, TIMEOUT);
+        CompletableFuture<?> drop = snapshots.dropSnapshot("closing", () -> {});
+        simulation.runFor(Duration.ofSeconds(1));
+
+        gateway.pause();
+        store.setRefusedPrefix(null);
+        primary.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
+        gateway.resume();
+
+        assertThatThrownBy(() -> simulation.runUntilComplete(drop, TIMEOUT))
+                .hasMessageContaining("this cluster is a standby");
+        assertThat(leases.hashSnapshots()).isNotZero();
+    }
+
     /** From the 15th second, snapshots also expire at the rate at which they are created. */
     @Test
     void demotesWhileSnapshotsChangeFasterThanBasesAreWritten() {
-        // The workload's clients do not expect a standby's refusals.
-        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
-        EngineCluster idle = workload.getEngine().startSuccessor(shape, new SimulatedCluster.Site("idle-", null));
+        EngineCluster idle = startIdlePrimary(false);
         BackupTools primary = new BackupTools(idle.getCluster(), store);
-        primary.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
-        simulation.runFor(Duration.ofSeconds(5));
         SnapshotService snapshots = idle.pickGateway().findSnapshotService().orElseThrow();
         LeaseTable leases = primary.cluster().getSequencers().getFirst().getLeases();
         Runnable createSnapshot = () -> {
@@ -419,6 +439,16 @@ class ArchiveBindingTest extends ArchiveFixture {
         simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(listColdOutages()).as("the outages of the new location").isEmpty();
+    }
+
+    /** Starts a cluster that writes the archive, and has none of the workload's clients, which do not expect a standby's refusals. */
+    private EngineCluster startIdlePrimary(boolean hasSynchronousArchive) {
+        cluster.getNodes(NodeRole.GATEWAY).forEach(SimulatedNode::kill);
+        EngineCluster idle = workload.getEngine()
+                .startSuccessor(shape, new SimulatedCluster.Site("idle-", null, () -> hasSynchronousArchive));
+        new BackupTools(idle.getCluster(), store).startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        simulation.runFor(Duration.ofSeconds(5));
+        return idle;
     }
 
     private List<String> listColdOutages() {

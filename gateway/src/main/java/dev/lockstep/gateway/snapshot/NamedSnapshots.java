@@ -73,6 +73,7 @@ public final class NamedSnapshots implements SnapshotService {
 
     @Override
     public CompletableFuture<Boolean> dropSnapshot(String name, Runnable commitCheck) {
+        SnapshotCommit commit = new SnapshotCommit(context, commitCheck);
         return listLeases()
                 .thenComposeAsync(
                         leases -> {
@@ -85,8 +86,7 @@ public final class NamedSnapshots implements SnapshotService {
                             List<String> leaseNames = List.copyOf(named.keySet());
                             return leaseNames.isEmpty()
                                     ? completedFuture(false)
-                                    : new SnapshotCommit(context, commitCheck)
-                                            .commitUpdate(LeaseUpdate.forRemoval(leaseNames));
+                                    : commit.commitUpdate(LeaseUpdate.forRemoval(leaseNames));
                         },
                         context.environment().getScheduler());
     }
