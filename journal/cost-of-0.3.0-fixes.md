@@ -37,7 +37,7 @@ These costs are known from the changes, and are unmeasured unless a figure is gi
 |---|---|
 | Writes | Concurrent DDL causes more `40001` and `unavailable`. The event loop checks each HTTP or Java segment's tables once more. An upsert from its own table is evaluated on the gateway: 13.8 s instead of 3.1 s for 3.2 million rows, in one run each on a busy machine. |
 | DDL | A change of a table, grant or connector no longer shares a timestamp with input. A transaction that drops a `NOT NULL` and writes scans the table's views first. Backfills wait during a pause of the input. `DROP NOT NULL` waits for the backfills of its views' pools. A rewrite that conflicts copies its table up to five more times, and pauses all input for each copy that is expected to take under 250 ms. |
-| Queries | `Parse` of a strict query takes a quorum read. Some as-of joins compare all rows of a key. Transactions and held cursors that read one snapshot each count its whole catalog. No index serves `ORDER BY ... LIMIT`, `min` or `max` under a filter that can fail, and an `OR` alternative that can fail also looks up its column's NULLs. A long constant `LIKE` pattern is evaluated after joins. TLS records of the SQL port hold 8 KiB. |
+| Queries | `Parse` of a strict query takes a quorum read. Some as-of joins compare all rows of a key. Transactions and held cursors that read one snapshot each count its whole catalog. No index serves `ORDER BY ... LIMIT`, `min` or `max` under a filter that can fail, and an `OR` alternative that can fail also looks up its column's NULLs. A later sort key that can fail is evaluated for all rows: 9 s instead of under 1 s for a `regexp_replace` of 80,000 texts of 2 KB. A long constant `LIKE` pattern is evaluated after joins. TLS records of the SQL port hold 8 KiB. |
 | Indexes | An `UPDATE` of a table without a primary key indexes up to 8,192 rows again for each changed chunk. |
 | Pools | A lagging pool takes smaller steps. After the upgrade, each step hashes up to 130,000 cells on each shard until all tables have been read. |
 | Rescaling and replacements | An open `READ ONLY` block delays a switch or a drain by up to 10 minutes, while both layouts run, and a sequencer failover by up to 10 s. A replacement counts every text of its deltas, so it gets `54000` sooner. After a merge on nearly full log disks, a worker runs up to 4 shards for each thread. |

@@ -4,11 +4,9 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 
 ## May lose data or answer wrongly
 
-- A default of `now()` that begins to fail while a Kafka source runs stores its error until the source restarts.
-- A search by index or order skips a row whose cell holds an error that release 0.1.0 stored (W1400).
 - An encoding failure during `FETCH` leaves the cursor open past the failed row.
+- A correlated `count(*)` over an overflowed cell fails as a view, but answers ad hoc (seen).
 - After a table's rename, the text of a view that uses `public.t.a` is invalid in PostgreSQL, which may break the restore of a dump (seen once).
-- After a change of the key's type, a compacted topic keeps the records of the former key, so a new source may restore deleted rows.
 
 ## Needless refusals and stops
 
@@ -20,6 +18,7 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - With a parameter, a query of `lockstep.view_status` takes over 20 s while the workers are paused, since each binding samples again (seen).
 - During a stall, `/v1/query` with a bound refuses a status query that has `now()`, or is sent beside another query. A block with `ALTER ... TYPE` and a write gets `40001` after an unrelated `CREATE TABLE` (both seen).
 - R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.
+- Repeated `SET` and `DROP NOT NULL` kept an unrelated `CREATE OR REPLACE` from finishing for 5 s. A transaction with `DROP`, `SET` and `DROP NOT NULL` that then writes a NULL gets `23502` (both seen).
 - Replacing a view below a join with a large fan-out took 26 s for 99,000 rows, and a growth with a killed worker was still catching up after 120 s (both seen once, on an overloaded machine).
 - Six random views reported a division by zero where PostgreSQL returned rows. Nobody checked whether the documented order of evaluation explains them.
 - `RESET (security_protocol, user, password)` of a Kafka connector fails, and names a `sasl_mechanism` that was never set (seen).

@@ -95,6 +95,7 @@ final class IndexTest {
             for (String query : List.of(
                     "SELECT id FROM postings WHERE 1000000 / (id - 5) > 0 ORDER BY id DESC LIMIT 3",
                     "SELECT id FROM postings ORDER BY id DESC, 10 / (id - 5) LIMIT 3",
+                    "SELECT id FROM postings ORDER BY id DESC, 10 / ((id - 5)::text || '0')::integer LIMIT 3",
                     "SELECT max(id) FROM postings WHERE 1000000 / (id - 5) > 0")) {
                 assertThatThrownBy(() -> runScript(session, query), "%s; %s", statement, query)
                         .hasMessageContaining("division by zero");

@@ -12,7 +12,7 @@ final class ArrayPoolTest {
     private static final int MEBIBYTE_WORD_COUNT = 1 << 17;
 
     @ParameterizedTest
-    @CsvSource({"256, 1, 8", "1024, 2, 32", "8192, 16, 32", "256, 16, 1", "1024, 8, 8"})
+    @CsvSource({"256, 1, 8", "1024, 2, 32", "8192, 1, 32", "8192, 16, 32", "256, 16, 1", "1024, 8, 8"})
     void retainsArraysInProportionToASmallHeap(long heapMebibytes, int shardCount, long expectedMebibytes) {
         ArrayPool<Object> pool = new ArrayPool<>(_ -> new Object(), heapMebibytes << 20, () -> shardCount);
         List<Object> arrays = takeArrays(pool);
