@@ -9,4 +9,4 @@
 **Fix.** After a loss of records that was accepted within a snapshot ([W1321](W1321-interrupted-blocking-snapshot-ends.md)), the first transaction after the snapshot's rows stands for the mark. The confirmation and the end offsets still apply.
 Without a gap it does not, since a connector that was restarted with `snapshot.mode=no_data` also streams after an unfinished snapshot.
 
-**Tests.** `SnapshotEndTest`.
+**Tests.** `SnapshotEndTest`; `KafkaFormatsIT.endsASnapshotWhoseLastRowWasDeleted`.

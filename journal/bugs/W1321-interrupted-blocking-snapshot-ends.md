@@ -11,3 +11,4 @@
 **Cost.** After such an interruption, the tables stay unavailable until another snapshot has ended.
 
 **Test.** `SnapshotEndTest.endsAtTheFirstTransactionOnlyAfterAGapWithLostRecords`. Its earlier form used a gap without lost records, and so expected this bug.
+`KafkaFormatsIT.hidesAnInterruptedSnapshotAfterAGapWithoutLostRecords` covers the reader's decision.

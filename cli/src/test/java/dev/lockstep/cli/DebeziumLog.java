@@ -48,6 +48,12 @@ final class DebeziumLog {
         return this;
     }
 
+    /** Gives the following records a later timestamp. */
+    DebeziumLog advanceTime() {
+        recordMillis++;
+        return this;
+    }
+
     DebeziumLog addSnapshotRow(String table, int id, String marker) {
         return addEvent(table, id, 0, "'op':'r'", "'snapshot':'%s'".formatted(marker));
     }

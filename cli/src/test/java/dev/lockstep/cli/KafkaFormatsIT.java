@@ -313,6 +313,53 @@ final class KafkaFormatsIT extends KafkaFixture {
     }
 
     @Test
+    void endsASnapshotWhoseLastRowWasDeleted() throws Exception {
+        DebeziumLog log = new DebeziumLog("unmarked");
+        log.createTopics(broker);
+        log.addSnapshotRow("a", 2, "true")
+                .addSnapshotRow("a", 0, "last")
+                .advanceTime()
+                .addChange("a", 3, 5)
+                .addCommit()
+                .sendRecords(broker);
+        try (Admin admin = broker.createAdmin()) {
+            admin.deleteRecords(Map.of(new TopicPartition("unmarked.public.a", 0), RecordsToDelete.beforeOffset(1)))
+                    .all()
+                    .get();
+        }
+
+        log.createSource(broker, lockstep);
+
+        acceptGap("unmarked", "has lost the unread offsets 0 to 0");
+        lockstep.waitForRows("TABLE unmarked_a", List.of("2|0", "3|5"));
+    }
+
+    @Test
+    void hidesAnInterruptedSnapshotAfterAGapWithoutLostRecords() throws Exception {
+        DebeziumLog log = createSource("interrupted");
+        log.addSnapshotRow("a", 1, "last")
+                .advanceTime()
+                .addChange("a", 1, 5)
+                .addCommit()
+                .sendRecords(broker);
+        lockstep.waitForRows("TABLE interrupted_a", List.of("1|5"));
+
+        log.advanceTime()
+                .addSnapshotRow("a", 2, "true")
+                .advanceTime()
+                .addChange("a", 3, 6)
+                .addCommit()
+                .sendRecords(broker);
+        acceptGap("interrupted", "is of a new snapshot");
+        waitUntil(() -> assertThat(cluster.getConnectorStatus("interrupted", "position"))
+                .contains("interrupted.public.a/0:1"));
+        // A snapshot that counts as ended becomes available after the source's quiet interval.
+        Thread.sleep(4000);
+
+        assertThatThrownBy(() -> lockstep.queryRows("TABLE interrupted_a")).hasMessageContaining("is unavailable");
+    }
+
+    @Test
     void reportsAChangeWithoutACommitAndARestoredUpstream() throws Exception {
         DebeziumLog log = createSource("lossy");
         log.addChange("a", 0, 1).addCommit().records.removeLast();
