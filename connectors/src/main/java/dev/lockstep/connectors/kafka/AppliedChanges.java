@@ -18,6 +18,8 @@ final class AppliedChanges {
     private static final String LSN_PREFIX = "change lsn in ";
     /** Precedes a partition's name in the position that is the time of its last change, in microseconds. */
     private static final String TIME_PREFIX = "change time in ";
+    /** Precedes a scope in the position that is the LSN of its last delete, until the insert of that key update is applied. */
+    private static final String DELETE_PREFIX = "delete lsn in ";
     /** Precedes a topic's name in the position that is the commit LSN of its last truncation. */
     private static final String TRUNCATION_PREFIX = "truncation lsn in ";
 
@@ -83,7 +85,13 @@ final class AppliedChanges {
     }
 
     void addChange(PartitionQueue queue, Change change, Commit commit) {
-        raisePosition(getScope(queue, change), change.previousCommitLsn(), change.lsn());
+        String scope = getScope(queue, change);
+        if (isInsertAfterDelete(scope, change)) {
+            positions.putPosition(DELETE_PREFIX + scope, 0);
+        } else if (change.change().operation() == DebeziumChange.Operation.DELETE && !includesChange(queue, change)) {
+            positions.putPosition(DELETE_PREFIX + scope, change.lsn());
+        }
+        raisePosition(scope, change.previousCommitLsn(), change.lsn());
         positions.putPosition(
                 TIME_PREFIX + formatPartition(queue), getTimeMicros(change.change(), change.recordMillis()));
         if (change.change().operation() == DebeziumChange.Operation.TRUNCATE) {
@@ -93,7 +101,15 @@ final class AppliedChanges {
 
     /** Returns whether change, which is at the head of queue, can be a repetition. */
     boolean includesChange(PartitionQueue queue, Change change) {
-        return includesPosition(getScope(queue, change), change.previousCommitLsn(), change.lsn());
+        String scope = getScope(queue, change);
+        return includesPosition(scope, change.previousCommitLsn(), change.lsn()) && !isInsertAfterDelete(scope, change);
+    }
+
+    /** An update of a key is a delete and an insert with one LSN. Returns whether change is that insert, and the delete is the last change of scope. */
+    private boolean isInsertAfterDelete(String scope, Change change) {
+        return change.change().operation() != DebeziumChange.Operation.DELETE
+                && change.lsn() == positions.getPosition(DELETE_PREFIX + scope)
+                && change.lsn() == positions.getPosition(LSN_PREFIX + scope);
     }
 
     /**

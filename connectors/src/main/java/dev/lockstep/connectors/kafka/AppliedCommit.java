@@ -43,7 +43,8 @@ record AppliedCommit(long lsn, long timeMillis, long restartMillis) {
         return new AppliedCommit(numbers.get(0), numbers.get(1), numbers.get(2));
     }
 
-    String formatItem() {
-        return KafkaSourceRules.COMMIT_PREFIX + lsn + ":" + timeMillis + ":" + restartMillis;
+    /** Returns offsets with this item, which ends with their checksum. */
+    String formatPosition(String offsets) {
+        return "%s,%s%d:%d:%d:%d".formatted(offsets, KafkaSourceRules.COMMIT_PREFIX, lsn, timeMillis, restartMillis, KafkaSourceRules.computeOffsetsChecksum(offsets));
     }
 }

@@ -137,7 +137,8 @@ public final class KafkaSource implements Connector {
     /** Uses the syntax of the option {@code start_offsets}. */
     static String formatPosition(Map<String, Long> savedPositions) {
         AppliedCommit commit = AppliedCommit.findSaved(savedPositions);
-        return formatOffsets(savedPositions) + (commit == null ? "" : "," + commit.formatItem());
+        String offsets = formatOffsets(savedPositions);
+        return commit == null ? offsets : commit.formatPosition(offsets);
     }
 
     static String formatOffsets(Map<String, Long> positions) {

@@ -145,7 +145,7 @@ final class SnapshotSuccession {
     }
 
     private void startLaterSnapshot(SnapshotRow row) {
-        snapshot.startSnapshot(row);
+        snapshot.startLaterSnapshot(row);
         if (row.previousCommitLsn() == 0) {
             appliedChanges.startStream(tableQueues, row);
             OpenTransaction.clearSavedPart(positions);

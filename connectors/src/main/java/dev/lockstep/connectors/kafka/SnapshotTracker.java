@@ -173,6 +173,20 @@ final class SnapshotTracker {
         }
     }
 
+    /** Like {@link #startSnapshot}, after another snapshot or a change. An earlier loss of records does not stand for this snapshot's last row. */
+    void startLaterSnapshot(SnapshotRow firstRow) {
+        // A blocking snapshot may omit a table whose rows the previous snapshot has left incomplete.
+        boolean keepsStarted =
+                firstRow.previousCommitLsn() != 0 && !isComplete() && positions.getPosition(LOST_ROWS_NAME) == 0;
+        List<String> startedNames = topics.stream()
+                .map(topic -> STAGE_PREFIX + topic)
+                .filter(name -> keepsStarted && positions.getPosition(name) == Stage.STARTED.ordinal())
+                .toList();
+        startSnapshot(firstRow);
+        startedNames.forEach(name -> positions.putPosition(name, Stage.STARTED.ordinal()));
+        positions.putPosition(LOST_ROWS_NAME, 0);
+    }
+
     /** Makes the snapshot of firstRow the current one. */
     void startSnapshot(SnapshotRow firstRow) {
         positions.putPosition(LSN_NAME, firstRow.lsn());

@@ -408,14 +408,17 @@ final class TransactionAssembler implements RecordHandler {
 
     private boolean applyTableChanges(OpenTransaction open, String topic, long expectedCount) {
         List<PartitionQueue> queues = tableQueues.get(topic);
-        for (int index = 0, missCount = 0; open.getAppliedCount(topic) < expectedCount && missCount < queues.size(); ) {
+        for (int index = 0, missCount = 0; missCount < queues.size(); ) {
             PartitionQueue queue = queues.get(index);
             Change next = findNextChange(queue);
-            if (next != null
-                    && next.transactionId() == open.getCommit().transactionId()
-                    && next.order() == open.getAppliedCount(topic) + 1) {
+            long appliedCount = open.getAppliedCount(topic);
+            if (next != null && next.transactionId() == open.getCommit().transactionId() && appliedCount < expectedCount && next.order() == appliedCount + 1) {
                 applyChange(queue, next, open.getCommit());
                 open.countChange(topic);
+                commitPartIfFull();
+                missCount = 0;
+            } else if (next != null && (next.order() <= appliedCount || appliedCount == expectedCount) && isShifted(queue, next)) {
+                applyChange(queue, next, open.getCommit());
                 commitPartIfFull();
                 missCount = 0;
             } else {
@@ -423,7 +426,25 @@ final class TransactionAssembler implements RecordHandler {
                 missCount++;
             }
         }
-        return open.getAppliedCount(topic) == expectedCount;
+        // A shifted change can follow the counted ones.
+        return open.getAppliedCount(topic) == expectedCount && queues.stream().noneMatch(PartitionQueue::awaitsFetch);
+    }
+
+    /**
+     * Returns whether change, whose number is taken or beyond the count, is a new one of the open transaction. If Debezium's stored position is the
+     * delete of a key update, it resumes after that update's insert, but does not count it. Only the partition orders such a change, so it needs a
+     * key, and no truncation before it.
+     */
+    private boolean isShifted(PartitionQueue queue, Change change) {
+        return transaction != null
+                && change.transactionId() == transaction.getCommit().transactionId()
+                && change.change().recordKey() != null
+                && appliedChanges.getTruncationLsn(queue.getTopic()) != transaction.getCommit().lsn()
+                && !isApplied(queue, change);
+    }
+
+    private boolean isApplied(PartitionQueue queue, Change change) {
+        return appliedChanges.includesChange(queue, change) || addedPartitions.includesOriginal(queue, change);
     }
 
     private void applyChange(PartitionQueue queue, Change change, Commit commit) {
@@ -513,9 +534,10 @@ final class TransactionAssembler implements RecordHandler {
                 ? transaction.getResumedTransaction() == null
                         && change.order() <= transaction.getAppliedCount(queue.getTopic())
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
-        if (isRepeated
-                && !appliedChanges.includesChange(queue, change)
-                && !addedPartitions.includesOriginal(queue, change)) {
+        if (isRepeated && !isApplied(queue, change)) {
+            if (isShifted(queue, change)) {
+                return false;
+            }
             throw positions.saveGap(
                     state,
                     queue.describeFirstRecord()

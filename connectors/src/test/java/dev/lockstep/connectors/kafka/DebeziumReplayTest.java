@@ -375,6 +375,93 @@ final class DebeziumReplayTest {
         }
     }
 
+    /**
+     * Key 0 becomes 1, and then 2. Debezium sends originalCount of these four changes, and resumes after the first update with the number of its
+     * delete. The inserts are in the partition with insertIndex.
+     */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 0", "4, 0", "2, 1", "4, 1"})
+    void appliesTheChangesThatARestartWithinAKeyUpdateHasShifted(int originalCount, int insertIndex) {
+        List<KafkaRecord> records = new ArrayList<>();
+        for (int index = 0; index < originalCount + 2; index++) {
+            int changeIndex = index < originalCount ? index : index - originalCount + 2;
+            boolean isDelete = changeIndex % 2 == 0;
+            KafkaRecord change = moveRecord(
+                    createChange(2, isDelete ? "d" : "c", 0),
+                    new TopicPartition("p.s.a", isDelete ? 0 : insertIndex),
+                    (changeIndex + 1) / 2);
+            String value = change.value()
+                    .replace("after", isDelete ? "before" : "after")
+                    .replace("\"lsn\":20", "\"lsn\":" + (12 + changeIndex / 2))
+                    .replace("order\":1", "order\":" + (index < originalCount ? changeIndex + 1 : changeIndex));
+            records.add(new KafkaRecord(change.partition(), 1, change.key(), value));
+        }
+        KafkaRecord commit = createCommit(2, 3);
+        records.add(new KafkaRecord(commit.partition(), 1, null, commit.value().replace("count\":1", "count\":3")));
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(records);
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|2|2");
+        }
+    }
+
+    @Test
+    void refusesTheCommitOfAPositionWithAnotherTopicOrOffset() {
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            String position = source.getPosition();
+            source.execute("DROP SOURCE $s");
+            String creation = """
+                    CREATE SOURCE $s FROM kafka INTO $s_a, $s_b WITH (bootstrap_servers = '127.0.0.1:1', format = json, envelope = debezium,
+                        topic = 'p.s.a, %s', transaction_topic = 'p.transaction', all_changes_delivered = true, start_offsets = '%s')""";
+
+            assertThatThrownBy(() -> source.execute(creation.formatted("p.s.c", position)))
+                    .hasMessageContaining("omit that item");
+            assertThatThrownBy(() -> source.execute(creation.formatted("p.s.c", "p.s.c/0:0," + position)))
+                    .hasMessageContaining("omit that item");
+        }
+    }
+
+    /** The first blocking snapshot of table a lacks its last row. It follows a loss of records, or precedes a snapshot of table b. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void endsAnInterruptedBlockingSnapshotOnlyWithAnotherOfItsTable(boolean followsLoss) {
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            if (followsLoss) {
+                acceptSnapshot(source, "b", 1, "true", true);
+            }
+            acceptSnapshot(source, "a", followsLoss ? 2 : 1, "true", false);
+            if (!followsLoss) {
+                acceptSnapshot(source, "b", 2, "last", false);
+            }
+            source.addRecords(List.of(createCommitAt(3)));
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).isNull();
+
+            acceptSnapshot(source, "a", 3, "last", false);
+
+            assertThat(source.queryRows()).containsExactly("a|0|1", "a|1|5", "b|1|5");
+        }
+    }
+
+    /** Delivers a snapshot of one row after transactionId, which is also its time. With hasLostRecords, the gap counts as a loss. */
+    private static void acceptSnapshot(
+            ScriptedSource source, String table, int transactionId, String marker, boolean hasLostRecords) {
+        KafkaRecord row = createIncrementalRow(new TopicPartition("p.s." + table, 0), 10L * transactionId + 1);
+        String value = row.value().replace("incremental", marker).replace("\"a\"", "\"%s\"".formatted(table));
+        source.addRecords(List.of(new KafkaRecord(row.partition(), transactionId, row.key(), value)));
+        assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("is of a new snapshot");
+        source.execute("ALTER SOURCE $s ACCEPT GAP");
+        source.startAttempt(hasLostRecords);
+        source.fetchAllRecords();
+    }
+
+    private static KafkaRecord createCommitAt(int transactionId) {
+        KafkaRecord commit = createCommit(transactionId, 0);
+        return new KafkaRecord(commit.partition(), transactionId, null, commit.value());
+    }
+
     @Test
     void reportsALostPositionAfterStartOffsets() {
         KafkaRecord change = createChange(3, "u", 0);

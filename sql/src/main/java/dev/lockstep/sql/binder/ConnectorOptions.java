@@ -24,7 +24,7 @@ final class ConnectorOptions {
     private static final String TOPIC = "[\\w.-]{1,249}+";
     private static final String OFFSET = "\\s*+([\\w.-]++/)?\\d{1,9}:\\d{1,18}\\s*+";
     private static final String OFFSET_LIST = "(%1$s(,%1$s)*+)?".formatted(OFFSET);
-    private static final String POSITION = "(%1$s(,%1$s)*+(,\\s*+%2$s[1-9]\\d{0,17}(:\\d{1,18}){2}\\s*+)?)?"
+    private static final String POSITION = "(%1$s(,%1$s)*+(,\\s*+%2$s[1-9]\\d{0,17}(:\\d{1,18}){3}\\s*+)?)?"
             .formatted(OFFSET, KafkaSourceRules.COMMIT_PREFIX);
     private static final int DEFAULT_POSTGRES_PORT = 5432;
     private static final int MAX_PORT = 65_535;

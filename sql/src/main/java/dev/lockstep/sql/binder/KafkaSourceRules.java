@@ -1,5 +1,8 @@
 package dev.lockstep.sql.binder;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogTable;
@@ -65,8 +68,29 @@ public final class KafkaSourceRules {
                     "transaction_topic",
                     "applies only whole transactions, so it excludes atomicity = record, on_error = reject and allow_compaction");
             checkTopics(source, tables.stream().map(CatalogTable::name).toList());
+            checkCommitItem(source);
         }
         checkDeliveryConfirmation(source);
+    }
+
+    /** Returns the last number of the commit item that follows offsets, which is a list of topic/partition:offset. */
+    public static long computeOffsetsChecksum(String offsets) {
+        return Hashing.crc32c().hashString(offsets.replaceAll("[\\s,]+", " ").strip(), UTF_8).padToLong();
+    }
+
+    /** The commit is applied only in the topics and at the offsets of its position. Any other changes before it would pass as repetitions. */
+    private static void checkCommitItem(CatalogConnector source) {
+        String position = source.options().getOrDefault("start_offsets", "").strip();
+        int itemIndex = position.indexOf(COMMIT_PREFIX);
+        if (itemIndex >= 0) {
+            List<String> items = source.getListOption("start_offsets");
+            requireOption(
+                    position.endsWith(":" + computeOffsetsChecksum(position.substring(0, itemIndex)))
+                            && source.getListOption("topic").stream()
+                                    .allMatch(topic -> items.stream().anyMatch(item -> item.startsWith(topic + "/"))),
+                    "start_offsets",
+                    "names a commit, which holds only for the topics and offsets of its position; for any others, omit that item");
+        }
     }
 
     /** Throws unless the operator has confirmed Debezium's settings. Release 0.2.0 created sources without that. */

@@ -98,7 +98,7 @@ class CatalogChangeTest {
             CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', format = json, envelope = debezium, transaction_topic = 'p.transaction', topic = 'routed') => PREFIX.SCHEMA.TABLE
             CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', format = json, envelope = debezium, transaction_topic = 'p.transaction', topic = 'p.s.a,p.s.b') => one topic for each table
             CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', format = json, envelope = debezium, transaction_topic = 'p.transaction', topic = 'p.s.a', on_error = reject) => only whole transactions
-            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, start_offsets = '0:1,commit=1:1:0') => only with transaction_topic
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, start_offsets = '0:1,commit=1:1:0:1') => only with transaction_topic
             CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, start_offsets = '0:1,commit=1:1') => a list of partition:offset
             CREATE SOURCE s FROM kafka INTO events WITH (topic = t) => "bootstrap_servers" is required
             CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'secret') => a list of host:port
