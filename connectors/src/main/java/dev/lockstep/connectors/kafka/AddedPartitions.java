@@ -44,6 +44,10 @@ record AddedPartitions(
         }
     }
 
+    boolean hasAddition(String topic) {
+        return positions.getPosition(PREVIOUS_COUNT_PREFIX + topic) != 0;
+    }
+
     /** Notes an applied change of queue. The producer uses added partitions only after a refresh of its metadata, which a moved key shows. */
     void addChange(PartitionQueue queue, Change change) {
         String topic = queue.getTopic();
@@ -61,7 +65,7 @@ record AddedPartitions(
         }
     }
 
-    /** Returns whether change, which is at the head of queue, can repeat an applied one of the partition that its key had before the last addition. */
+    /** Returns whether change, which is at the head of queue, can repeat an applied one of the partition that its key has before or after the last addition. */
     boolean includesOriginal(PartitionQueue queue, Change change) {
         String topic = queue.getTopic();
         List<PartitionQueue> queues = tableQueues.get(topic);
@@ -72,10 +76,11 @@ record AddedPartitions(
         if (key == null || previousCount == 0 || followsMove) {
             return false;
         }
-        long previousIndex = computePartition(key, previousCount);
+        List<Long> indexes = List.of(computePartition(key, previousCount), computePartition(key, queues.size()));
         return queues.stream()
-                .anyMatch(other -> other.getCursor().getPartition().partition() == previousIndex
-                        && appliedChanges.includesChange(other, change));
+                .anyMatch(other ->
+                        indexes.contains((long) other.getCursor().getPartition().partition())
+                                && appliedChanges.includesChange(other, change));
     }
 
     /**

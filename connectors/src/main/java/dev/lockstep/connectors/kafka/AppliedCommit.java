@@ -45,6 +45,13 @@ record AppliedCommit(long lsn, long timeMillis, long restartMillis) {
 
     /** Returns offsets with this item, which ends with their checksum. */
     String formatPosition(String offsets) {
-        return "%s,%s%d:%d:%d:%d".formatted(offsets, KafkaSourceRules.COMMIT_PREFIX, lsn, timeMillis, restartMillis, KafkaSourceRules.computeOffsetsChecksum(offsets));
+        return "%s,%s%d:%d:%d:%d"
+                .formatted(
+                        offsets,
+                        KafkaSourceRules.COMMIT_PREFIX,
+                        lsn,
+                        timeMillis,
+                        restartMillis,
+                        KafkaSourceRules.computeOffsetsChecksum(offsets));
     }
 }

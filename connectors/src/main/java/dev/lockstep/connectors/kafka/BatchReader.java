@@ -230,7 +230,8 @@ final class BatchReader {
                 record.timestamp(),
                 Utils.toNullableArray(record.key()),
                 value,
-                Arrays.stream(record.headers()).anyMatch(header -> header.key().equals(SourceRecord.OLD_KEY_HEADER)));
+                hasHeader(record, SourceRecord.OLD_KEY_HEADER),
+                hasHeader(record, SourceRecord.NEW_KEY_HEADER));
         if (handler.needsTimeOrder() && record.offset() < cursor.getNextOffset()) {
             handler.addAppliedRecord(cursor, content);
         }
@@ -240,6 +241,10 @@ final class BatchReader {
             }
             handler.addRecord(cursor, content);
         });
+    }
+
+    private static boolean hasHeader(Record record, String name) {
+        return Arrays.stream(record.headers()).anyMatch(header -> header.key().equals(name));
     }
 
     private void rejectRecord(PartitionCursor cursor, RecordBatch batch, long offset, String error) {

@@ -21,6 +21,7 @@ sealed interface DebeziumEvent {
      * @param order counts from 1 among the transaction's changes of this table
      * @param commitMillis the commit time of the transaction
      * @param recordMillis the timestamp of the Kafka record
+     * @param hasNewKey whether it is the delete of an updated primary key
      */
     record Change(
             DebeziumChange change,
@@ -29,7 +30,8 @@ sealed interface DebeziumEvent {
             long lsn,
             long order,
             long commitMillis,
-            long recordMillis)
+            long recordMillis,
+            boolean hasNewKey)
             implements DebeziumEvent {}
 
     /**
@@ -145,7 +147,8 @@ sealed interface DebeziumEvent {
                 getNumber(source, "lsn"),
                 getNumber(transaction, "data_collection_order"),
                 source.path("ts_ms").asLong(),
-                recordMillis);
+                recordMillis,
+                record.hasNewKey());
     }
 
     /** Debezium replaces the characters that a topic's name cannot have. */

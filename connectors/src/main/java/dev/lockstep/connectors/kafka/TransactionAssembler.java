@@ -73,6 +73,7 @@ final class TransactionAssembler implements RecordHandler {
     private final SnapshotSuccession succession;
     private final AddedPartitions addedPartitions;
     private final TruncatedChunks truncatedChunks;
+    private final KeyUpdateCheck keyUpdates;
     private final SignalWindows signalWindows;
     private final String transactionTopic;
     private final String topicPrefix;
@@ -122,6 +123,7 @@ final class TransactionAssembler implements RecordHandler {
                 Boolean.parseBoolean(context.getOption("snapshot_delivered")),
                 limits.quietInterval());
         addedPartitions = new AddedPartitions(state, positions, appliedChanges, tableQueues);
+        keyUpdates = new KeyUpdateCheck(state, positions);
         truncatedChunks = new TruncatedChunks(context.getCluster(), state, positions, appliedChanges);
         startCommit = hasStreamStarted() ? null : AppliedCommit.parseItem(context.getOption("start_offsets"));
         signalWindows = new SignalWindows(
@@ -344,6 +346,7 @@ final class TransactionAssembler implements RecordHandler {
         if (!(resumed == null ? applyCountedChanges(open) : applyResumedChanges(open.getCommit(), resumed))) {
             return false;
         }
+        keyUpdates.checkTransaction(open.getCommit());
         appliedChanges.addCommit(open.getCommit());
         if (OpenTransaction.hasSavedPart(positions)) {
             OpenTransaction.clearSavedPart(positions);
@@ -412,12 +415,17 @@ final class TransactionAssembler implements RecordHandler {
             PartitionQueue queue = queues.get(index);
             Change next = findNextChange(queue);
             long appliedCount = open.getAppliedCount(topic);
-            if (next != null && next.transactionId() == open.getCommit().transactionId() && appliedCount < expectedCount && next.order() == appliedCount + 1) {
+            if (next != null
+                    && next.transactionId() == open.getCommit().transactionId()
+                    && appliedCount < expectedCount
+                    && next.order() == appliedCount + 1) {
                 applyChange(queue, next, open.getCommit());
                 open.countChange(topic);
                 commitPartIfFull();
                 missCount = 0;
-            } else if (next != null && (next.order() <= appliedCount || appliedCount == expectedCount) && isShifted(queue, next)) {
+            } else if (next != null
+                    && (next.order() <= appliedCount || appliedCount == expectedCount)
+                    && isShifted(queue, next)) {
                 applyChange(queue, next, open.getCommit());
                 commitPartIfFull();
                 missCount = 0;
@@ -433,13 +441,15 @@ final class TransactionAssembler implements RecordHandler {
     /**
      * Returns whether change, whose number is taken or beyond the count, is a new one of the open transaction. If Debezium's stored position is the
      * delete of a key update, it resumes after that update's insert, but does not count it. Only the partition orders such a change, so it needs a
-     * key, and no truncation before it.
+     * key that cannot have moved, and no truncation before it.
      */
     private boolean isShifted(PartitionQueue queue, Change change) {
         return transaction != null
                 && change.transactionId() == transaction.getCommit().transactionId()
                 && change.change().recordKey() != null
-                && appliedChanges.getTruncationLsn(queue.getTopic()) != transaction.getCommit().lsn()
+                && appliedChanges.getTruncationLsn(queue.getTopic())
+                        != transaction.getCommit().lsn()
+                && !addedPartitions.hasAddition(queue.getTopic())
                 && !isApplied(queue, change);
     }
 
@@ -454,6 +464,9 @@ final class TransactionAssembler implements RecordHandler {
                     queue.describeFirstRecord()
                             + " names no previous commit, so Debezium has lost its position, and may have missed changes",
                     () -> appliedChanges.markLostPosition(commit));
+        }
+        if (KeyUpdateCheck.isPartOfKeyUpdate(change) && !isApplied(queue, change)) {
+            keyUpdates.addPart(change);
         }
         applyEvent(queue, change.change());
         appliedChanges.addChange(queue, change, commit);

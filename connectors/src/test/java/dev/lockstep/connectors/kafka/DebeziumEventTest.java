@@ -29,11 +29,17 @@ final class DebeziumEventTest {
                  "source":{"connector":"postgresql","schema":"s","table":"t","lsn":800,"sequence":"[\\"700\\",\\"800\\"]"}}""".getBytes(UTF_8);
 
         assertThatThrownBy(() -> DebeziumEvent.parseChange(
-                        decoder.decodeBytes(record), new SourceRecord(0, null, null, false), "bank.", "bank.s.routed"))
+                        decoder.decodeBytes(record),
+                        new SourceRecord(0, null, null, false, false),
+                        "bank.",
+                        "bank.s.routed"))
                 .hasMessageContaining("default topic names");
         RecordFuzzer.mutateRecord(
                 record,
                 bytes -> DebeziumEvent.parseChange(
-                        decoder.decodeBytes(bytes), new SourceRecord(0, null, null, false), "bank.", "bank.s.t"));
+                        decoder.decodeBytes(bytes),
+                        new SourceRecord(0, null, null, false, false),
+                        "bank.",
+                        "bank.s.t"));
     }
 }

@@ -377,21 +377,20 @@ final class DebeziumReplayTest {
 
     /**
      * Key 0 becomes 1, and then 2. Debezium sends originalCount of these four changes, and resumes after the first update with the number of its
-     * delete. The inserts are in the partition with insertIndex.
+     * delete.
      */
     @ParameterizedTest
-    @CsvSource({"2, 0", "3, 0", "4, 0", "2, 1", "4, 1"})
-    void appliesTheChangesThatARestartWithinAKeyUpdateHasShifted(int originalCount, int insertIndex) {
+    @CsvSource({"2, 1", "3, 1", "4, 1", "2, 2", "3, 2", "4, 2"})
+    void appliesTheChangesThatARestartWithinAKeyUpdateHasShifted(int originalCount, int partitionCount) {
         List<KafkaRecord> records = new ArrayList<>();
         for (int index = 0; index < originalCount + 2; index++) {
             int changeIndex = index < originalCount ? index : index - originalCount + 2;
             boolean isDelete = changeIndex % 2 == 0;
             KafkaRecord change = moveRecord(
                     createChange(2, isDelete ? "d" : "c", 0),
-                    new TopicPartition("p.s.a", isDelete ? 0 : insertIndex),
+                    new TopicPartition("p.s.a", (changeIndex + 1) / 2 % partitionCount),
                     (changeIndex + 1) / 2);
-            String value = change.value()
-                    .replace("after", isDelete ? "before" : "after")
+            String value = markKeyUpdate(change, isDelete)
                     .replace("\"lsn\":20", "\"lsn\":" + (12 + changeIndex / 2))
                     .replace("order\":1", "order\":" + (index < originalCount ? changeIndex + 1 : changeIndex));
             records.add(new KafkaRecord(change.partition(), 1, change.key(), value));
@@ -405,6 +404,64 @@ final class DebeziumReplayTest {
 
             assertThat(source.queryRows()).containsExactly("a|2|2");
         }
+    }
+
+    /** The table has the result of transaction 2. The offsets lie before the repeated change of 1, and after its commit. */
+    @Test
+    @KnownBug(id = "R1245", failure = "has counted")
+    void continuesAtStartOffsetsWithoutACommitWithinAReplay() {
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE, "INSERT INTO $s_a VALUES (0, 2)")) {
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = 'p.s.a/0:0')");
+            source.addRecords(List.of(createChange(1, "u", 0)));
+            List.of(2, 3).forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
+            source.startAttempt();
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|3");
+        }
+    }
+
+    /** Of the two copies of the first change, the one in the added partition can be applied first. */
+    @Test
+    void passesTheOriginalOfAChangeThatAnAddedPartitionHasRepeated() {
+        int id = findId(0, 2);
+        KafkaRecord change = createChange(2, "u", 0);
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addPartition();
+            source.addRecords(List.of(moveRecord(change, DebeziumHistory.ADDED_PARTITION, id), createCommit(2, 1)));
+            source.fetchAllRecords();
+            source.addRecords(List.of(moveRecord(change, PARTITION, id), createChange(3, "u", 0), createCommit(3, 1)));
+
+            source.fetchAllRecords();
+
+            assertThat(source.queryRows()).containsExactly("a|0|3", "a|%d|2".formatted(id));
+        }
+    }
+
+    @Test
+    void reportsAKeyUpdateWithoutItsInsert() {
+        KafkaRecord delete = createChange(2, "d", 0);
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(List.of(
+                    new KafkaRecord(PARTITION, 1, delete.key(), markKeyUpdate(delete, true)),
+                    createCommit(2, 1),
+                    createChange(3, "c", 0),
+                    createCommit(3, 1)));
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("omitted the row with the new key");
+
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).containsExactly("a|0|3");
+        }
+    }
+
+    /** Returns the value of change as the delete or the insert of a key update. */
+    private static String markKeyUpdate(KafkaRecord change, boolean isDelete) {
+        String header = isDelete ? SourceRecord.NEW_KEY_HEADER : SourceRecord.OLD_KEY_HEADER;
+        return change.value().replace("\"after\"", "\"%s\":1,\"%s\"".formatted(header, isDelete ? "before" : "after"));
     }
 
     @Test

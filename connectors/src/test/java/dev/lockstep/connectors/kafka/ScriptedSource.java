@@ -143,7 +143,7 @@ final class ScriptedSource implements AutoCloseable {
         writer.saveCommitted();
     }
 
-    /** Reads up to maxCount records of partition, and saves what the source then commits. */
+    /** Reads up to maxCount records of partition, and saves what the source then commits. A record has the headers whose names its value contains. */
     void fetchRecords(TopicPartition partition, int maxCount) {
         PartitionCursor cursor = requireNonNull(cursors.get(partition));
         TransactionAssembler handler = requireNonNull(assembler);
@@ -159,7 +159,8 @@ final class ScriptedSource implements AutoCloseable {
                                     record.timeMillis(),
                                     record.key() == null ? null : record.key().getBytes(UTF_8),
                                     record.value().getBytes(UTF_8),
-                                    false)));
+                                    record.value().contains(SourceRecord.OLD_KEY_HEADER),
+                                    record.value().contains(SourceRecord.NEW_KEY_HEADER))));
         }
         handler.applyQueuedRecords();
         requireNonNull(writer).saveCommitted();

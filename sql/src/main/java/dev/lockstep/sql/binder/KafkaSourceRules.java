@@ -75,7 +75,9 @@ public final class KafkaSourceRules {
 
     /** Returns the last number of the commit item that follows offsets, which is a list of topic/partition:offset. */
     public static long computeOffsetsChecksum(String offsets) {
-        return Hashing.crc32c().hashString(offsets.replaceAll("[\\s,]+", " ").strip(), UTF_8).padToLong();
+        return Hashing.crc32c()
+                .hashString(offsets.replaceAll("[\\s,]+", " ").strip(), UTF_8)
+                .padToLong();
     }
 
     /** The commit is applied only in the topics and at the offsets of its position. Any other changes before it would pass as repetitions. */
