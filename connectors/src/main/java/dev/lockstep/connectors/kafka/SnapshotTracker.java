@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
 import dev.lockstep.connectors.kafka.DebeziumEvent.SnapshotRow;
 import dev.lockstep.connectors.runtime.IntervalTimer;
@@ -43,6 +45,12 @@ final class SnapshotTracker {
 
     /** 1 from an accepted loss of records in an incomplete snapshot, whose last rows may be among the lost records, until the tables become available. */
     private static final String LOST_ROWS_NAME = "snapshot may lack rows";
+
+    /** Unless 0, the offset of the transaction topic up to which a dropped source may have applied transactions beyond start_offsets. */
+    private static final String OVERLAP_END_NAME = "end of overlap with former source";
+
+    private static final String OVERLAP_REASON =
+            "the source is applying the transactions after start_offsets that were in Kafka at its first start";
 
     /** The ordinal is stored. */
     private enum Stage {
@@ -107,8 +115,10 @@ final class SnapshotTracker {
     void markAcceptedGap() {
         if (!isComplete()) {
             positions.putPosition(LOST_ROWS_NAME, 1);
-            positions.writePositions();
         }
+        // A replaced or truncated topic may never reach that offset.
+        positions.putPosition(OVERLAP_END_NAME, 0);
+        positions.writePositions();
     }
 
     boolean acceptsEarlyRows() {
@@ -126,10 +136,29 @@ final class SnapshotTracker {
 
     /** Adds the tables' availability to the open transaction. */
     void updateAvailability() {
-        if (isComplete()) {
-            state.revealTables();
-        } else {
+        if (!isComplete()) {
             state.hideTables(REASON, false);
+        } else if (positions.getPosition(OVERLAP_END_NAME) != 0) {
+            state.hideTables(OVERLAP_REASON, false);
+        } else {
+            state.revealTables();
+        }
+    }
+
+    /** Keeps the tables hidden until commitQueue has passed its element of currentEndOffsets, since they may be ahead of start_offsets. */
+    void beginOverlap(PartitionQueue commitQueue, Map<TopicPartition, Long> currentEndOffsets) {
+        positions.putPosition(
+                OVERLAP_END_NAME,
+                requireNonNull(currentEndOffsets.get(commitQueue.getCursor().getPartition())));
+    }
+
+    /** Call it only while no transaction is open or partly saved. */
+    void endOverlapIfPassed(PartitionQueue commitQueue) {
+        long endOffset = positions.getPosition(OVERLAP_END_NAME);
+        if (endOffset != 0
+                && commitQueue.hasPassed(Map.of(commitQueue.getCursor().getPartition(), endOffset))) {
+            positions.putPosition(OVERLAP_END_NAME, 0);
+            updateAvailability();
         }
     }
 
@@ -240,7 +269,7 @@ final class SnapshotTracker {
         positions.putPosition(EARLY_ROWS_NAME, 0);
         positions.putPosition(LOST_ROWS_NAME, 0);
         isMarkedPartial = false;
-        state.revealTables();
+        updateAvailability();
     }
 
     private void restartQuietInterval() {

@@ -167,6 +167,7 @@ final class TransactionAssembler implements RecordHandler {
         }
         if (startCommit != null) {
             appliedChanges.continueAfter(startCommit, tableQueues.values());
+            snapshot.beginOverlap(requireNonNull(commitQueue), fetcher.get());
             snapshot.markComplete();
             positions.commitTransaction();
         }
@@ -245,6 +246,9 @@ final class TransactionAssembler implements RecordHandler {
             if (transaction == null) {
                 if (nextSnapshotQueue == null) {
                     completeSnapshot();
+                }
+                if (!OpenTransaction.hasSavedPart(positions)) {
+                    snapshot.endOverlapIfPassed(commits);
                 }
                 commitPositions();
                 beginTransaction(nextSnapshotQueue);

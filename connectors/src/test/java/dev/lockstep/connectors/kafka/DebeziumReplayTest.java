@@ -309,6 +309,31 @@ final class DebeziumReplayTest {
         }
     }
 
+    /** The first source applies transactions 2 and 3 between the read of its position and its drop. */
+    @Test
+    void showsNoEarlierRowsAfterStartOffsetsThatPrecedeTheDrop() {
+        List<KafkaRecord> records = IntStream.rangeClosed(1, 3)
+                .boxed()
+                .flatMap(id -> List.of(createChange(id, "u", 0), createCommit(id, 1)).stream())
+                .toList();
+        try (ScriptedSource source = startSource(records.subList(0, 2))) {
+            String position = source.getPosition();
+            source.addRecords(records.subList(2, 6));
+            source.fetchAllRecords();
+            source.execute("DROP SOURCE $s");
+            source.createSource();
+            source.addRecords(records);
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = '%s')".formatted(position));
+            source.startAttempt();
+
+            for (int index = 0; index < 4; index++) {
+                source.partitions.forEach(partition -> source.fetchRecords(partition, 1));
+                assertThat(source.queryRows()).as("the rows of the new source").isIn(null, List.of("a|0|3"));
+            }
+            assertThat(source.queryRows()).containsExactly("a|0|3");
+        }
+    }
+
     /** Debezium restarts after the first of two updates, and gives both the number 1. */
     @Test
     void continuesAtStartOffsetsWithinARenumberedTransaction() {
