@@ -4,9 +4,12 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 
 ## May lose data or answer wrongly
 
-- An encoding failure during `FETCH` leaves the cursor open past the failed row.
+- An encoding failure during `FETCH` leaves the cursor open past the failed row. No input is known that causes one.
+- With `atomicity = record`, a source does not notice the row that Debezium omits at a restart within a key's update (L1564).
+- A change that such a restart has shifted, and that reaches Kafka after all counted ones, is a gap only after its transaction was visible (L1562).
+- A partition may be added between two restarts within one renumbered transaction (W1324).
 - A correlated `count(*)` over an overflowed cell fails as a view, but answers ad hoc (seen).
-- After a table's rename, the text of a view that uses `public.t.a` is invalid in PostgreSQL, which may break the restore of a dump (seen once).
+- After a table's rename, the text of a view that uses `public.t.a` is invalid in PostgreSQL, which may break the restore of a dump (seen once; a plain rename did not reproduce it).
 
 ## Needless refusals and stops
 
@@ -18,6 +21,8 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - With a parameter, a query of `lockstep.view_status` takes over 20 s while the workers are paused, since each binding samples again (seen).
 - During a stall, `/v1/query` with a bound refuses a status query that has `now()`, or is sent beside another query. A block with `ALTER ... TYPE` and a write gets `40001` after an unrelated `CREATE TABLE` (both seen).
 - R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.
+- L1562's shift is a gap in a topic that has got partitions, or after a truncation, and R1323 remains for another partitioner than Kafka's.
+- A source's `last_error` keeps "awaits its commit" after it has caught up, and is empty while an interrupted snapshot hides the tables (both seen).
 - Repeated `SET` and `DROP NOT NULL` kept an unrelated `CREATE OR REPLACE` from finishing for 5 s. A transaction with `DROP`, `SET` and `DROP NOT NULL` that then writes a NULL gets `23502` (both seen).
 - Replacing a view below a join with a large fan-out took 26 s for 99,000 rows, and a growth with a killed worker was still catching up after 120 s (both seen once, on an overloaded machine).
 - Six random views reported a division by zero where PostgreSQL returned rows. Nobody checked whether the documented order of evaluation explains them.
@@ -26,6 +31,5 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 
 ## Not tested
 
-No independent test has run the fixes of L407, L772, L882, W424, W528, W881, W964, H361, H414, H417, H895, H896, H942, H965, R216, R777, R928, R963, R988 and R990,
-nor of L1101, L1160, W1021, W1022, W1161 to W1163, W1180, W1243, S1142, H1122, R1025, R1041, R1072, R1075 and R1244,
-nor the later corrections of W1120 and H60, SASL and ACLs of Kafka, or a restore with Kafka connectors.
+No independent test has run the fixes of L772, W424, W528, W881, W964, H361, H414, H417, H895, H896, H942, H965, R216, R777, R928, R963, R988 and R990,
+nor of L1101, W1021, W1022, W1180, S1142, H1122, R1025, R1342 and W1563, nor the later corrections of H60, L407 after lost offsets, W1120 with an unhealthy pool, or Kafka with several brokers, `sasl_ssl` or PLAIN.
