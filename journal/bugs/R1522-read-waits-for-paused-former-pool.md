@@ -4,8 +4,8 @@
 
 **Cause.** [R954](R954-read-before-move-waits-for-former-pool.md) skipped only a pool that had published nothing to the gateway. Any other was asked twice for each view, with the 10 s of retries of a read.
 
-**Fix.** The lookup ends once the pool has neither answered nor published for 1 s. The view's whole query is then evaluated, so the answer does not depend on that time.
+**Fix.** The lookup ends once the pool has not answered for 1 s, and has published nothing for 10 s. A first fix had 1 s for both, which caused [R1590](R1590-short-pause-refuses-lookup.md). The view's whole query is then evaluated, so the answer does not depend on that time.
 
-**Cost.** Such a read still waits for about 2 s for each view. A short pause of the former pool now also leads to the whole evaluation; see [R1521](R1521-lookup-evaluates-whole-moved-view.md).
+**Cost.** Such a read still waits for the first 10 s of the pause, and for about 2 s for each view.
 
 **Test.** `PoolFeedTest.readsBeforeAMoveWhileTheFormerPoolIsPaused`.

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Feeds over several pools that resume during a view's error, or while a pool is down. */
 class PoolFeedTest {
@@ -175,8 +177,10 @@ class PoolFeedTest {
                 .isEqualTo(Map.of(List.of(2L), 1L));
     }
 
-    @Test
-    void readsBeforeAMoveWhileTheFormerPoolIsPaused() {
+    /** A short pause is awaited, because a view that may have an error is evaluated whole. */
+    @ParameterizedTest
+    @CsvSource({"5, false", "13, true"})
+    void readsBeforeAMoveWhileTheFormerPoolIsPaused(int pauseSeconds, boolean expectedResult) {
         cluster.runStatement("CREATE MATERIALIZED VIEW risk_max WITH (pool = 'risk') AS SELECT max(id) FROM rates");
         long timestamp = moveViewToDefaultPool();
         restartGateways();
@@ -189,9 +193,11 @@ class PoolFeedTest {
         var mayHaveError = cluster.gateway
                 .hasFreedRows(snapshot, viewId)
                 .thenCompose(_ -> cluster.gateway.mayHaveFormerError(snapshot, viewId));
-        cluster.runSeconds(4);
+        cluster.runSeconds(pauseSeconds);
+        assertThat(mayHaveError.isDone()).isEqualTo(expectedResult);
+        cluster.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::resume);
 
-        assertThat(mayHaveError).isCompletedWithValue(true);
+        assertThat(cluster.waitFor(mayHaveError)).isEqualTo(expectedResult);
     }
 
     @Test

@@ -17,8 +17,10 @@ import java.util.stream.IntStream;
 
 /** The errors that views had before they moved. A read must report them, although its filter might avoid the row. Confined to the event loop. */
 record FormerErrors(Environment environment, PoolReaders pools) {
-    /** A pool that has neither answered nor published for this long counts as unable to tell. */
-    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
+    /** A pool that has not answered, and has published nothing for as long as a read is retried, counts as unable to tell. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
     /** Returns the view's state if it has moved since the snapshot, and a row kept it in error then. The result is empty if the former pool cannot tell. */
     CompletableFuture<Optional<ViewState>> findError(Snapshot snapshot, int viewId) {
@@ -68,7 +70,7 @@ record FormerErrors(Environment environment, PoolReaders pools) {
                                 .getViewState(snapshot.catalog(), viewId, snapshot.timestamp())
                                 .thenApply(Optional::of)
                         : completedFuture(Optional.empty()));
-        Cancellable timer = environment.getScheduler().scheduleRepeating(SILENCE_TIMEOUT, () -> {
+        Cancellable timer = environment.getScheduler().scheduleRepeating(CHECK_INTERVAL, () -> {
             if (timeline.getStallMillis() >= SILENCE_TIMEOUT.toMillis()) {
                 state.completeExceptionally(
                         LockstepException.format(ErrorCode.UNAVAILABLE, "pool=%s has not answered", pool));
