@@ -7,10 +7,10 @@
 **Cause.** A key update is a delete and an insert with one LSN. If Debezium's stored position is the delete, it resumes after both, with the delete's number. All later numbers and the count are then 1 too low.
 The source passed one new change as a repetition, and its check compared only LSNs.
 
-**Fix.** `AppliedChanges` tells the insert from its delete. A change of the open transaction that its partition has not applied is now applied even if its number is taken or beyond the count.
+**Fix.** `AppliedChanges` tells the insert from its delete. If the topic has one partition, a change of the open transaction that it has not applied is now applied even if its number is taken or beyond the count.
 
-**What remains,** by reading. It is a gap instead if it has no key, follows a truncation, is in a topic that has got partitions, or reaches Kafka after all counted changes and the END record; in the last case the transaction was visible without it.
-If several partitions have lost different parts of the originals, the source can wait before the transaction.
+**What remains.** With several partitions it is a gap ([H1566](H1566-shifted-changes-in-several-partitions.md)). By reading, if the shifted change reaches Kafka after all counted ones and the END record,
+the gap can follow a visible transaction that lacks it.
 
 **Cost.** A transaction also waits for a fetch that its partitions are known to need, and each with a delete saves one more position.
 

@@ -44,10 +44,6 @@ record AddedPartitions(
         }
     }
 
-    boolean hasAddition(String topic) {
-        return positions.getPosition(PREVIOUS_COUNT_PREFIX + topic) != 0;
-    }
-
     /** Notes an applied change of queue. The producer uses added partitions only after a refresh of its metadata, which a moved key shows. */
     void addChange(PartitionQueue queue, Change change) {
         String topic = queue.getTopic();

@@ -444,16 +444,13 @@ final class TransactionAssembler implements RecordHandler {
 
     /**
      * Returns whether change, whose number is taken or beyond the count, is a new one of the open transaction. If Debezium's stored position is the
-     * delete of a key update, it resumes after that update's insert, but does not count it. Only the partition orders such a change, so it needs a
-     * key that cannot have moved, and no truncation before it.
+     * delete of a key update, it resumes after that update's insert, but does not count it. Only the partition orders such a change, so its topic
+     * must have no other.
      */
     private boolean isShifted(PartitionQueue queue, Change change) {
         return transaction != null
                 && change.transactionId() == transaction.getCommit().transactionId()
-                && change.change().recordKey() != null
-                && appliedChanges.getTruncationLsn(queue.getTopic())
-                        != transaction.getCommit().lsn()
-                && !addedPartitions.hasAddition(queue.getTopic())
+                && tableQueues.get(queue.getTopic()).size() == 1
                 && !isApplied(queue, change);
     }
 

@@ -400,13 +400,45 @@ final class DebeziumReplayTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void appliesTheChangesThatARestartWithinAKeyUpdateHasShifted(int originalCount) {
+        assertShiftedChangesAreApplied(originalCount, 1);
+    }
+
+    @Test
+    @KnownBug(id = "H1566", failure = "has counted")
+    void appliesShiftedChangesInSeveralPartitions() {
+        assertShiftedChangesAreApplied(2, 2);
+    }
+
+    /** The row's key has moved from partition 1 to 0 before the source was created, and a replay there repeats its first update. */
+    @Test
+    void appliesNoOlderOriginalOfAMovedKey() {
+        KafkaRecord change = createChange(2, "u", 0);
+        KafkaRecord commit = createCommit(2, 2);
+        String firstValue = change.value().replace("\"lsn\":20", "\"lsn\":19").replace("\"amount\":2", "\"amount\":9");
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            source.addRecords(List.of(
+                    new KafkaRecord(new TopicPartition("p.s.a", 1), 1, change.key(), firstValue),
+                    new KafkaRecord(PARTITION, 1, change.key(), firstValue),
+                    new KafkaRecord(PARTITION, 1, change.key(), change.value().replace("order\":1", "order\":2")),
+                    new KafkaRecord(commit.partition(), 1, null, commit.value().replace("count\":1", "count\":2"))));
+
+            assertThatThrownBy(source::fetchAllRecords).hasMessageContaining("has counted");
+
+            source.execute("ALTER SOURCE $s ACCEPT GAP");
+            source.startAttempt();
+            source.fetchAllRecords();
+            assertThat(source.queryRows()).containsExactly("a|0|2");
+        }
+    }
+
     /**
      * Key 0 becomes 1, and then 2. Debezium sends originalCount of these four changes, and resumes after the first update with the number of its
      * delete.
      */
-    @ParameterizedTest
-    @CsvSource({"2, 1", "3, 1", "4, 1", "2, 2", "3, 2", "4, 2"})
-    void appliesTheChangesThatARestartWithinAKeyUpdateHasShifted(int originalCount, int partitionCount) {
+    private static void assertShiftedChangesAreApplied(int originalCount, int partitionCount) {
         List<KafkaRecord> records = new ArrayList<>();
         for (int index = 0; index < originalCount + 2; index++) {
             int changeIndex = index < originalCount ? index : index - originalCount + 2;
@@ -422,8 +454,12 @@ final class DebeziumReplayTest {
         }
         KafkaRecord commit = createCommit(2, 3);
         records.add(new KafkaRecord(commit.partition(), 1, null, commit.value().replace("count\":1", "count\":3")));
-        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+        try (ScriptedSource source = new ScriptedSource(Long.MAX_VALUE)) {
+            source.partitions.removeIf(partition -> partition.partition() >= partitionCount);
+            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true)");
+            source.addRecords(List.of(createChange(1, "u", 0), createCommit(1, 1)));
             source.addRecords(records);
+            source.startAttempt();
 
             source.fetchAllRecords();
 
