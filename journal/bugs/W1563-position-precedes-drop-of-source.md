@@ -12,7 +12,7 @@ and had the sums 2037 and 1447 where each upstream commit has equal ones.
 **Cost.** The tables are unavailable until the backlog at the first start is applied, also if the position was exact. A probe with an incomplete transaction in that backlog kept them hidden, where they were readable before.
 Comparing with the dropped source's last position would avoid that, but nothing saves it for the tables.
 
-**What is left,** by reading. Dropping the new source or accepting a gap before that offset shows the tables as they are. Marking them as partial would instead cost a snapshot whenever a second column needs altering.
+**What is left,** by reading except for the drop. Dropping the new source or accepting a gap before that offset shows the tables as they are. Marking them as partial would instead cost a snapshot whenever a second column needs altering.
 Offsets without the commit item, and sources without a transaction topic, are still taken to be exact. A stopped source's position is exact: with an unreachable `bootstrap_servers` set first, the script passed without the fix.
 
-**Test.** `DebeziumReplayTest.showsNoEarlierRowsAfterStartOffsetsThatPrecedeTheDrop`.
+**Test.** `DebeziumReplayTest.showsNoEarlierRowsAfterStartOffsetsThatPrecedeTheDrop`. `showsNoEarlierRowsAfterTheDropOfASourceThatRepeatsTransactions` is expected to fail.

@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.kafka;
 
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -309,28 +310,31 @@ final class DebeziumReplayTest {
         }
     }
 
-    /** The first source applies transactions 2 and 3 between the read of its position and its drop. */
     @Test
     void showsNoEarlierRowsAfterStartOffsetsThatPrecedeTheDrop() {
-        List<KafkaRecord> records = IntStream.rangeClosed(1, 3)
-                .boxed()
-                .flatMap(id -> List.of(createChange(id, "u", 0), createCommit(id, 1)).stream())
-                .toList();
-        try (ScriptedSource source = startSource(records.subList(0, 2))) {
-            String position = source.getPosition();
-            source.addRecords(records.subList(2, 6));
-            source.fetchAllRecords();
-            source.execute("DROP SOURCE $s");
-            source.createSource();
-            source.addRecords(records);
-            source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = '%s')".formatted(position));
-            source.startAttempt();
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            recreateAtOutdatedPosition(source);
 
             for (int index = 0; index < 4; index++) {
                 source.partitions.forEach(partition -> source.fetchRecords(partition, 1));
                 assertThat(source.queryRows()).as("the rows of the new source").isIn(null, List.of("a|0|3"));
             }
             assertThat(source.queryRows()).containsExactly("a|0|3");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "W1563", failure = "the rows after the second drop")
+    void showsNoEarlierRowsAfterTheDropOfASourceThatRepeatsTransactions() {
+        try (ScriptedSource source = startSource(List.of(createChange(1, "u", 0), createCommit(1, 1)))) {
+            recreateAtOutdatedPosition(source);
+            source.partitions.forEach(partition ->
+                    source.fetchRecords(partition, partition.equals(DebeziumHistory.TRANSACTION_PARTITION) ? 2 : 3));
+
+            source.execute("DROP SOURCE $s");
+            waitUntil(() -> assertThat(source.queryRows()).isNotNull());
+
+            assertThat(source.queryRows()).as("the rows after the second drop").containsExactly("a|0|3");
         }
     }
 
@@ -756,6 +760,18 @@ final class DebeziumReplayTest {
             }
             return source.queryRows();
         }
+    }
+
+    /** The first source applies transactions 2 and 3 between the read of its position and its drop. */
+    private static void recreateAtOutdatedPosition(ScriptedSource source) {
+        String position = source.getPosition();
+        List.of(2, 3).forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
+        source.fetchAllRecords();
+        source.execute("DROP SOURCE $s");
+        source.createSource();
+        List.of(1, 2, 3).forEach(id -> source.addRecords(List.of(createChange(id, "u", 0), createCommit(id, 1))));
+        source.execute("ALTER SOURCE $s SET (snapshot_delivered = true, start_offsets = '%s')".formatted(position));
+        source.startAttempt();
     }
 
     private static ScriptedSource startSource(List<KafkaRecord> firstTransaction) {
