@@ -21,7 +21,8 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - With a parameter, a query of `lockstep.view_status` takes over 20 s while the workers are paused, since each binding samples again (seen).
 - During a stall, `/v1/query` with a bound refuses a status query that has `now()`, or is sent beside another query. A block with `ALTER ... TYPE` and a write gets `40001` after an unrelated `CREATE TABLE` (both seen).
 - R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.
-- L1562's shift is a gap in a topic that has got partitions, or after a truncation, and R1323 remains for another partitioner than Kafka's.
+- R1323 remains for another partitioner than Kafka's.
+- `UPDATE` or `DELETE ... WHERE r = 11 AND b > 0` gets `22003` for a row whose `b` has overflowed and whose `r` is NULL, although `SELECT` answers (R1502; seen).
 - A source's `last_error` keeps "awaits its commit" after it has caught up, and is empty while an interrupted snapshot hides the tables (both seen).
 - Repeated `SET` and `DROP NOT NULL` kept an unrelated `CREATE OR REPLACE` from finishing for 5 s. A transaction with `DROP`, `SET` and `DROP NOT NULL` that then writes a NULL gets `23502` (both seen).
 - Replacing a view below a join with a large fan-out took 26 s for 99,000 rows, and a growth with a killed worker was still catching up after 120 s (both seen once, on an overloaded machine).
@@ -32,4 +33,4 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 ## Not tested
 
 No independent test has run the fixes of L772, W424, W528, W881, W964, H361, H414, H417, H895, H896, H942, H965, R216, R777, R928, R963, R988 and R990,
-nor of L1101, W1021, W1022, W1180, S1142, H1122, R1025, R1342 and W1563, nor the later corrections of H60, L407 after lost offsets, W1120 with an unhealthy pool, or Kafka with several brokers, `sasl_ssl` or PLAIN.
+nor of L1101, W1021, W1022, W1180, S1142, H1122, R1025, R1342, W1563 and R1590, nor the later corrections of H60, L407 after lost offsets, W1120 with an unhealthy pool, or Kafka with several brokers, `sasl_ssl` or PLAIN.
