@@ -44,7 +44,7 @@ These costs are known from the changes, and are unmeasured unless a figure is gi
 | Workers | Large timestamps allocate more with under 512 MB of heap for each shard. Each read of a cached chunk of a table without a primary key copies it. |
 | Sequencers | A leader that reaches a majority only through a follower with a hung disk resigns after 6 s instead of 0.3 s. |
 | Joins and recursions | A bulk load of a join over uncached runs delays its pool instead of suspending the view. A recursion at its limit can hold twice the limit's rows for a timestamp. |
-| Archives | Each written object costs one more read, so a synchronous commit two or three. In that mode a snapshot takes as long as a base, and each login, prepared statement and catalog read takes 100 to 200 ms; one test measured DDL at half of 0.2.0's rate. A standby that restarts as a whole refuses bounded reads until its next import. `promote` first copies missing snapshots. |
+| Archives | Each written object costs one more read, so a synchronous commit two or three. In that mode a snapshot takes as long as a base, and each login, prepared statement and catalog read takes 100 to 200 ms; one test measured DDL at half of 0.2.0's rate. A standby that restarts as a whole refuses bounded reads until its next import. Each statement on a snapshot takes one more quorum read. `promote` first copies missing snapshots. |
 | Cold storage | It keeps a day of deleted data, and each log node reads all manifests after a start. |
-| Connectors | A Debezium source decodes every key, and opens a transaction only once each partition is read past it. Until a table's first delete, its updates need key lookups, unless `replica_identity_confirmed` is set. In single runs on a busy machine, backlogs took 1.1 to 1.8 times as long as in 0.2.0. Those of 0.2.0 wait for one `ALTER SOURCE`. A Kafka sink describes its topic and lists its end offsets every second. |
+| Connectors | A Debezium source decodes every key, and opens a transaction only once each partition is read past it. Until a table's first delete, its updates need key lookups, unless `replica_identity_confirmed` is set. In single runs on a busy machine, backlogs took 1.1 to 1.8 times as long as in 0.2.0. Those of 0.2.0 wait for one `ALTER SOURCE`. A source with `atomicity = record` and several partitions reads their recent history up to three times for each connection. A Kafka sink describes its topic and lists its end offsets every second. |
 | Formats | Raft files 9, catalog 6, semantics 5, binding revision 5, commit conditions 4, plan state 5, topology 7, archive objects 2, tokens 2, handshake 4, client protocol 5 |

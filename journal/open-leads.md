@@ -21,6 +21,7 @@ Independent model-run tests of 0.2.0 and of its fixes left these. They come from
 - With a parameter, a query of `lockstep.view_status` takes over 20 s while the workers are paused, since each binding samples again (seen).
 - During a stall, `/v1/query` with a bound refuses a status query that has `now()`, or is sent beside another query. A block with `ALTER ... TYPE` and a write gets `40001` after an unrelated `CREATE TABLE` (both seen).
 - R199 was a known issue, but three attempts did not reproduce it: a view that failed only on a standby and was rebuilt there may be reported as a checksum mismatch.
+- W1561's fix may leave the tables unavailable if the interrupted table is empty in the repeated snapshot, or if retention has removed a blocking snapshot's last row. H1566's gap blames Debezium for a row that Kafka has (seen once).
 - R1323 remains for another partitioner than Kafka's.
 - `UPDATE` or `DELETE ... WHERE r = 11 AND b > 0` gets `22003` for a row whose `b` has overflowed and whose `r` is NULL, although `SELECT` answers (R1502; seen).
 - A source's `last_error` keeps "awaits its commit" after it has caught up, and is empty while an interrupted snapshot hides the tables (both seen).

@@ -6,6 +6,6 @@
 
 **Fix.** The lookup ends once the pool has not answered for 1 s, and has published nothing for 10 s. A first fix had 1 s for both, which caused [R1590](R1590-short-pause-refuses-lookup.md). The view's whole query is then evaluated, so the answer does not depend on that time.
 
-**Cost.** Such a read still waits for the first 10 s of the pause, and for about 2 s for each view.
+**Still open.** Such a read still waits for the first 10 s of the pause, and for about 2 s for each view.
 
-**Test.** `PoolFeedTest.readsBeforeAMoveWhileTheFormerPoolIsPaused`.
+**Tests.** `PoolFeedTest.readsBeforeAMoveWhileTheFormerPoolIsPaused`, and the expected failure `readsASmallViewWithoutWaitingForItsPausedFormerPool`.

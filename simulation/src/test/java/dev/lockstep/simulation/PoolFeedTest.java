@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +182,24 @@ class PoolFeedTest {
     @ParameterizedTest
     @CsvSource({"5, false", "13, true"})
     void readsBeforeAMoveWhileTheFormerPoolIsPaused(int pauseSeconds, boolean expectedResult) {
+        var mayHaveError = startReadBesidePausedFormerPool();
+        cluster.runSeconds(pauseSeconds);
+        assertThat(mayHaveError.isDone()).isEqualTo(expectedResult);
+        cluster.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::resume);
+
+        assertThat(cluster.waitFor(mayHaveError)).isEqualTo(expectedResult);
+    }
+
+    @Test
+    @KnownBug(id = "R1522", failure = "the read of a small view after 5 s")
+    void readsASmallViewWithoutWaitingForItsPausedFormerPool() {
+        var mayHaveError = startReadBesidePausedFormerPool();
+        cluster.runSeconds(5);
+
+        assertThat(mayHaveError).as("the read of a small view after 5 s").isDone();
+    }
+
+    private CompletableFuture<Boolean> startReadBesidePausedFormerPool() {
         cluster.runStatement("CREATE MATERIALIZED VIEW risk_max WITH (pool = 'risk') AS SELECT max(id) FROM rates");
         long timestamp = moveViewToDefaultPool();
         restartGateways();
@@ -190,14 +209,9 @@ class PoolFeedTest {
         int viewId = snapshot.catalog().getRelation("risk_count").id();
         cluster.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::pause);
 
-        var mayHaveError = cluster.gateway
+        return cluster.gateway
                 .hasFreedRows(snapshot, viewId)
                 .thenCompose(_ -> cluster.gateway.mayHaveFormerError(snapshot, viewId));
-        cluster.runSeconds(pauseSeconds);
-        assertThat(mayHaveError.isDone()).isEqualTo(expectedResult);
-        cluster.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::resume);
-
-        assertThat(cluster.waitFor(mayHaveError)).isEqualTo(expectedResult);
     }
 
     @Test
